@@ -229,8 +229,8 @@ class Verifier {
       VerifyCheckpoint(file.path);
       if (HasEarlierCommit(file.run_index, file.step, std::nullopt)) continue;
       const std::lock_guard lock(mutex_);
-      violations_.Add("no given commit log of run {} has the record of {}", file.run_index,
-                      file.path.string());
+      violations_.Add("{} lacks the pinned step {}, and so does every other given log",
+                      reader.SelectRun(file.run_index).GetCommitDirectory().string(), file.step);
     }
   }
 

@@ -50,6 +50,13 @@ class Migration {
     }
     if (!metadata) CheckStoredRunId();
     const std::vector<RunDirectory> runs = ListRunDirectories(file_system_, directory_);
+    for (const RunDirectory& run : runs) {
+      for (const std::string& name :
+           file_system_.ListDirectory(run.path / kTensorBoardDirectoryName)) {
+        curve_names_.insert(name);
+        PrepareDirectory(run.path / kTensorBoardDirectoryName);
+      }
+    }
 
     for (const RunStore& store : layout_.stores) {
       CopyCommits(store);
@@ -309,7 +316,11 @@ class Migration {
   }
 
   void RemoveFiles(const fs::path& directory, const NameFilter& is_selected) {
-    const std::vector<fs::path> paths = ListFiles(directory, is_selected);
+    // A crash of the earlier release may have left the temporary file of one.
+    const std::vector<fs::path> paths = ListFiles(directory, [&](const std::string& name) {
+      return is_selected(name) ||
+             (name.ends_with(kTemporaryExtension) && is_selected(fs::path(name).stem()));
+    });
     for (const fs::path& path : paths) file_system_.RemoveFile(path);
     if (file_system_.Exists(directory)) file_system_.SyncDirectory(directory);
   }
@@ -323,32 +334,25 @@ class Migration {
     file_system_.SyncDirectory(directory.parent_path());
   }
 
-  void RemoveLog(const fs::path& directory) {
-    RemoveDirectory(directory / kCommitDirectoryName, [](const std::string& name) {
-      return CommitLog::IsLogFileName(
-          name.ends_with(kTemporaryExtension) ? fs::path(name).stem().string() : name);
-    });
-  }
-
   // The records go last: without them, the remaining files would count as those of the first run.
   void RemoveLegacyFiles(bool has_store) {
     const auto is_checkpoint_file = [](const std::string& name) {
       const std::optional<std::string_view> suffix = ParseCheckpointFileSuffix(name);
-      return suffix == "" || suffix == kTemporaryExtension || suffix == kReceivedExtension;
+      return suffix == "" || suffix == kReceivedExtension;
     };
     if (has_store) {
       RemoveFiles(directory_ / kPinDirectoryName, IsPinStepName);
       RemoveFiles(directory_,
                   [](const auto& name) { return name == RetentionFiles::kFinishedName; });
       RemoveFiles(directory_ / kCheckpointDirectoryName, is_checkpoint_file);
-      RemoveLog(directory_);
+      RemoveDirectory(directory_ / kCommitDirectoryName, CommitLog::IsLogFileName);
     }
     for (const RunStore& store : layout_.stores) {
       if (store.directory == directory_) continue;
       RemoveDirectory(store.directory / kCheckpointDirectoryName, is_checkpoint_file);
       RemoveDirectory(store.directory / kTensorBoardDirectoryName, IsTensorBoardFileName);
       RemoveDirectory(store.directory / kPinDirectoryName, IsPinStepName);
-      RemoveLog(store.directory);
+      RemoveDirectory(store.directory / kCommitDirectoryName, CommitLog::IsLogFileName);
       RemoveDirectory(store.directory, [](const std::string& name) {
         return IsRunFileName(name) || IsEventLogName(name) || name == kRunName ||
                name == kLegacyRunBackupName || name == kLegacyIdentityName ||

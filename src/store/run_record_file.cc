@@ -90,7 +90,10 @@ void RepairRecordCopies(FileSystem& file_system, const RunDirectory& run, const 
     if (stored != content) WriteRecordCopy(file_system, run.path / name, content);
   }
   // The process that wrote the record may have died before it synced.
-  file_system.SyncDirectory(run.path);
+  const fs::path runs_directory = run.path.parent_path();
+  for (const fs::path& path : {run.path, runs_directory, runs_directory.parent_path()}) {
+    file_system.SyncDirectory(path);
+  }
 } catch (const FileError&) {
 }
 

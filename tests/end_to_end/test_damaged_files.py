@@ -8,10 +8,12 @@ import subprocess
 
 import pytest
 
-from fork_helpers import ALL_SNAPSHOTS, WorkerGroup, read_commits, train, train_commits
-from known_bugs import expect_failure
+from fork_helpers import (ALL_SNAPSHOTS, WorkerGroup, evaluate, fork_directory, read_commits, train,
+                          train_commits)
 from launched_run import (BINARY, ENDLESS_RUN, FIXED_STAGES, check_success, create_workers,
                           run_farpipe, wait_until)
+from run_layout import (RECORD_NAMES, get_commit_directory, get_run_directory,
+                        list_checkpoint_paths, read_history)
 
 FIRST_SEGMENT = "commits/000000000001.log"
 STAGES = {"a": 0, "b": 1}
@@ -21,9 +23,9 @@ SMALLEST_MODEL = {"model.layers_per_stage": [1], "model.hidden_size": 32,
 
 
 def damage_record(directory, step):
-    records = (directory / FIRST_SEGMENT).read_bytes().split(b"FPCM")
+    records = (get_run_directory(directory) / FIRST_SEGMENT).read_bytes().split(b"FPCM")
     records[step] = records[step][:-1] + bytes([records[step][-1] ^ 1])
-    (directory / FIRST_SEGMENT).write_bytes(b"FPCM".join(records))
+    (get_run_directory(directory) / FIRST_SEGMENT).write_bytes(b"FPCM".join(records))
 
 
 def lose_record(directory, step, report_directory=None):
@@ -52,12 +54,12 @@ def restart_worker(group, name):
 
 def test_workers_resume_at_the_last_commit_and_repair_old_records(run):
     group, step = run_and_kill_workers(run)
-    intact_prefix = (group.get_directory("a") / FIRST_SEGMENT).read_bytes()[:700]
+    intact_prefix = (get_run_directory(group.get_directory("a")) / FIRST_SEGMENT).read_bytes()[:700]
     for name, damaged_step in [("a", 3), ("b", 5)]:
         lose_record(group.get_directory(name), damaged_step)
         assert restart_worker(group, name) >= step
     for name in STAGES:
-        path = group.get_directory(name) / FIRST_SEGMENT
+        path = get_run_directory(group.get_directory(name)) / FIRST_SEGMENT
         wait_until(lambda: path.read_bytes().startswith(intact_prefix), "the log is repaired")
 
 
@@ -82,8 +84,9 @@ def test_a_snapshot_is_usable_although_its_record_is_lost_in_every_log(run):
     train_commits(run)
     check_success(run_farpipe("evaluate", run.directory / "train", "--step", 10))
     train_commits(run, "reference")
-    run.configure([], {**ALL_SNAPSHOTS, "training.steps": 12})
-    assert train_commits(run, fork_step=10) == train_commits(run, "reference", fork_step=10)
+    settings = {"training.steps": 12}
+    expected = train_commits(run, "reference", 10, settings)
+    assert train_commits(run, "train", 10, settings) == expected
 
 
 @pytest.mark.parametrize("is_snapshot", [True, False])
@@ -120,16 +123,35 @@ def test_a_new_worker_joins_although_an_old_record_was_damaged_while_in_use(run)
     assert any("steps 20 to 20" in event["detail"] for event in run.read_events("a", "warning"))
 
 
-def test_a_fork_resumes_with_both_records_of_its_history_damaged(run):
+@pytest.mark.parametrize("run_index", [0, 1])
+def test_a_fork_resumes_with_every_copy_of_a_record_damaged(run, run_index):
     run.configure([], ALL_SNAPSHOTS)
     train_commits(run)
-    run.configure([], {**ALL_SNAPSHOTS, "training.steps": 40})
-    train_commits(run, fork_step=20)
-    for name in ["forks.json", "forks.backup.json"]:
-        for directory in ["train", "train/state"]:
-            (run.directory / directory / name).write_text("{")
-    with expect_failure("M20"):
-        check_success(train(run))
+    expected = train_commits(run, fork_step=20, settings={"training.steps": 40})
+    directories = [run.directory / "train", run.directory / "train/state"]
+    history = read_history(directories[0])
+    for name in RECORD_NAMES:
+        for directory in directories:
+            (get_run_directory(directory, run_index) / name).write_text("{")
+    assert train_commits(run) == expected
+    assert [read_history(directory) for directory in directories] == [history, history]
+
+
+def test_a_fork_resumes_with_any_one_file_damaged_or_missing(run):
+    run.configure([], {**SMALLEST_MODEL, "training.steps": 6})
+    train_commits(run, "original")
+    fork_directory(run.directory / "original", 5, {"training.steps": 7})
+    expected = train_commits(run, "original")
+    for path in sorted((run.directory / "original").rglob("*")):
+        for is_missing in [False, True] if path.is_file() else []:
+            shutil.rmtree(run.directory / "train", ignore_errors=True)
+            directory = shutil.copytree(run.directory / "original", run.directory / "train")
+            copy_path = directory / path.relative_to(run.directory / "original")
+            copy_path.unlink()
+            if not is_missing:
+                copy_path.write_bytes(bytes(path.stat().st_size))
+            assert train_commits(run) == expected, copy_path
+            assert evaluate(directory)["digest"] == expected[-1]["digest"], copy_path
 
 
 def test_a_kill_between_two_log_segments_leaves_the_log_at_a_saved_step(run, faults):
@@ -150,20 +172,20 @@ def test_train_resumes_with_an_unreadable_file(run, faults, name):
                        "checkpoint.snapshot_every": 100})
     faults.set_rules("rename step000000270 kill 0")
     assert train(run).returncode == -signal.SIGKILL
-    faults.set_rules(f"read inode:{(run.directory / 'train/state' / name).stat().st_ino}: errno 5")
-    os.link(run.directory / "train/state" / name, run.directory / "reserved_inode")
+    [path] = run.directory.glob(f"train/state/**/{name}")
+    faults.set_rules(f"read inode:{path.stat().st_ino}: errno 5")
+    os.link(path, run.directory / "reserved_inode")
     assert train_commits(run) == train_commits(run, "reference")
 
 
-@pytest.mark.parametrize("has_parents", [True, False])
-def test_a_fork_resumes_with_a_log_that_is_cut_before_its_origin(run, has_parents):
+@pytest.mark.parametrize("has_parent_log", [True, False])
+def test_a_fork_resumes_with_a_log_that_is_cut_before_its_origin(run, has_parent_log):
     run.configure([], ALL_SNAPSHOTS)
     train_commits(run)
-    run.configure([], {**ALL_SNAPSHOTS, "training.steps": 40})
-    expected = train_commits(run, fork_step=20)
-    os.truncate(run.directory / "train/state" / FIRST_SEGMENT, 700)
-    if not has_parents:
-        shutil.rmtree(run.directory / "train/state/parents")
+    expected = train_commits(run, fork_step=20, settings={"training.steps": 40})
+    os.truncate(get_run_directory(run.directory / "train/state") / FIRST_SEGMENT, 700)
+    if not has_parent_log:
+        shutil.rmtree(get_commit_directory(run.directory / "train/state", 0))
     assert train_commits(run) == expected
     assert "resuming after step 40" in check_success(train(run)).stdout
 
@@ -193,22 +215,23 @@ def test_train_takes_no_setting_from_a_damaged_run_json(run, has_backup, fork_st
     run.configure([], ALL_SNAPSHOTS)
     train_commits(run, "original")
     if not has_backup:
-        (run.directory / "original/run.backup.json").unlink(missing_ok=True)
-    if fork_step:
-        run.configure([], {**ALL_SNAPSHOTS, "training.steps": 22})
+        for path in list(run.directory.glob("original/**/record*.json")):
+            path.unlink()
+    settings = {"training.steps": 22} if fork_step else None
     shutil.copytree(run.directory / "original", run.directory / "reference")
-    expected = train_commits(run, "reference", fork_step=fork_step)
+    expected = train_commits(run, "reference", fork_step, settings)
     for index, prefix in enumerate([b"weight_decay = ", b"optimizer.", b'"run_id": "', b'"run_id"',
                                     b'"format_version": ', b'numerics_version = \\"']):
         directory = shutil.copytree(run.directory / "original", run.directory / f"damaged{index}")
         content = bytearray((directory / "run.json").read_bytes())
         content[content.index(prefix) + len(prefix)] ^= 1
         (directory / "run.json").write_bytes(content)
-        assert train_commits(run, directory.name, fork_step=fork_step) == expected, prefix
+        assert train_commits(run, directory.name, fork_step, settings) == expected, prefix
 
 
-@pytest.mark.parametrize("pattern", ["state/checkpoints/step000000010-stage0*", "tensorboard/*",
-                                     "commits.jsonl"])
+@pytest.mark.parametrize("pattern", ["state/runs/*/checkpoints/step000000010-stage0*",
+                                     "tensorboard/*", "commits.jsonl", "runs/*/commits.jsonl",
+                                     "runs/*/record.json", "state/runs/*/record.json"])
 def test_an_unreadable_file_does_not_block_the_use_of_another_step(run, faults, pattern):
     run.configure([], ALL_SNAPSHOTS)
     train_commits(run)
@@ -217,8 +240,9 @@ def test_an_unreadable_file_does_not_block_the_use_of_another_step(run, faults, 
     faults.set_rules(f"read inode:{path.stat().st_ino}: errno 5")
     check_success(run_farpipe("evaluate", run.directory / "train", "--step", 20))
     check_success(run_farpipe("pin", run.directory / "train", "--step", 20))
-    run.configure([], {**ALL_SNAPSHOTS, "training.steps": 22})
-    assert train_commits(run, fork_step=20) == train_commits(run, "reference", fork_step=20)
+    settings = {"training.steps": 22}
+    expected = train_commits(run, "reference", 20, settings)
+    assert train_commits(run, "train", 20, settings) == expected
 
 
 def test_an_abandoned_pin_keeps_a_record_that_is_unreadable_during_the_switch(run, faults):
@@ -227,11 +251,11 @@ def test_an_abandoned_pin_keeps_a_record_that_is_unreadable_during_the_switch(ru
     arguments = [run.directory / "train", "--step", 20]
     check_success(run_farpipe("pin", *arguments))
     expected = check_success(run_farpipe("evaluate", *arguments)).stdout
-    run.configure([], {**ALL_SNAPSHOTS, "training.steps": 12})
-    faults.set_rules("read /0/commits/ errno 5")
-    train_commits(run, fork_step=10)
+    fork_directory(run.directory / "train", 10, {"training.steps": 12})
+    log_directory = get_commit_directory(run.directory / "train/state", 0)
+    faults.set_rules(f"read {log_directory.parent.name}/commits/ errno 5")
+    train_commits(run)
     faults.set_rules()
-    shutil.rmtree(run.directory / "train/state/parents")
     assert check_success(run_farpipe("evaluate", *arguments)).stdout == expected
 
 
@@ -289,7 +313,8 @@ def test_failing_log_appends_are_reported_and_add_no_checkpoints(run, faults):
     save_count = len(run.read_events("c", "save"))
 
     def has_alert():
-        return "c/commits/" in json.dumps(json.loads(group.query("status", "a", "--json").stdout))
+        status = json.loads(group.query("status", "a", "--json").stdout)
+        return str(get_commit_directory(group.get_directory("c"))) in json.dumps(status)
 
     wait_until(has_alert, "the status names the error")
     group.wait_for_step("a", len(group.read_commits("a")) + 200)
@@ -304,7 +329,7 @@ def test_states_are_saved_on_a_device_with_large_sectors(run, faults):
                        "model.intermediate_size": 1024})
     faults.set_rules("direct checkpoints/ sector 65536")
     assert len(train_commits(run)) == 2
-    paths = (run.directory / "train/state/checkpoints").iterdir()
+    paths = list_checkpoint_paths(run.directory / "train")
     assert min(path.stat().st_size for path in paths) > 1 << 20  # kMinDirectWriteBytes
     check_success(run_farpipe("verify", run.directory / "train"))
 
@@ -314,7 +339,8 @@ def test_a_subdirectory_that_is_removed_while_in_use_is_created_again(run, name)
     group = WorkerGroup(run, {**ENDLESS_RUN, "model.layers_per_stage": [1]})
     group.start("a", 0)
     group.wait_for_step("a", 3)
-    (group.get_directory("a") / name).rename(run.directory / "removed")
-    wait_until((group.get_directory("a") / name).exists, "the directory exists again")
+    path = get_run_directory(group.get_directory("a")) / name
+    path.rename(run.directory / "removed")
+    wait_until(path.exists, "the directory exists again")
     group.wait_for_step("a", len(group.read_commits("a")) + 50)
-    assert any((group.get_directory("a") / name).iterdir())
+    assert any(path.iterdir())

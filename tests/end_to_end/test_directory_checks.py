@@ -3,13 +3,15 @@
 import shutil
 
 import pytest
-from fork_helpers import ALL_SNAPSHOTS, WorkerGroup, read_runs, train, train_commits
-from launched_run import ENDLESS_RUN, FIXED_STAGES, create_worker, create_workers, read_tree
+from fork_helpers import (ALL_SNAPSHOTS, WorkerGroup, evaluate, fork_directory, read_loss_curve,
+                          read_runs, train_commits)
+from launched_run import (ENDLESS_RUN, FIXED_STAGES, check_success, create_worker, create_workers,
+                          read_tree, run_farpipe)
+from run_layout import RECORD_NAMES, get_run_directory
 
 FORK_SETTINGS = {"training.steps": 8, "optimizer.learning_rate": 0.001}
 # An empty record with a valid checksum.
-METADATA_OF_VERSION_2 = bytes.fromhex("46504d44020000000000000040fe5f29c3c5b103")
-HISTORY_NAMES = ["forks.json", "forks.backup.json"]
+METADATA_OF_VERSION_3 = bytes.fromhex("46504d440300000000000000c85b593af4dafdf3")
 
 
 def start_forked_workers(run):
@@ -28,10 +30,9 @@ def start_forked_workers(run):
 
 
 def replace_in_history(directory, old_text, new_text):
-    for name in HISTORY_NAMES:
-        text = (directory / name).read_text()
-        assert old_text in text
-        (directory / name).write_text(text.replace(old_text, new_text))
+    for path in [get_run_directory(directory) / name for name in RECORD_NAMES]:
+        assert old_text in path.read_text()
+        path.write_text(path.read_text().replace(old_text, new_text))
 
 
 def check_worker_is_refused(group, name, message, *arguments):
@@ -44,40 +45,45 @@ def check_worker_is_refused(group, name, message, *arguments):
     assert read_tree(directory) == files
 
 
-def test_a_backup_over_a_forked_worker_ends_only_that_worker(run):
+def test_a_worker_continues_the_fork_after_a_backup_was_copied_over_it(run):
     group = start_forked_workers(run)
     group.kill("b")
     shutil.copytree(run.directory / "backup", group.get_directory("b"), dirs_exist_ok=True)
-    check_worker_is_refused(group, "b", "mixes two runs")
-    assert group.processes["a"].poll() is None
-    shutil.rmtree(group.get_directory("b"))
-    shutil.copytree(run.directory / "backup", group.get_directory("b"))
-    group.start("b", 1)
-    group.wait_for_step("b", 12, run_count=2)
+    for is_emptied in [False, True]:
+        if is_emptied:
+            shutil.rmtree(group.get_directory("b"))
+            shutil.copytree(run.directory / "backup", group.get_directory("b"))
+        group.start("b", 1)
+        step = len(group.read_commits("a")) + 3
+        for name in "ab":
+            group.wait_for_step(name, step, run_count=2)
+        group.kill("b")
+        assert group.read_commits("b")[:step] == group.read_commits("a")[:step]
 
 
-def test_train_refuses_a_backup_over_its_fork(run):
+def test_train_continues_its_fork_after_a_backup_was_copied_over_it(run):
     run.configure([], {**ALL_SNAPSHOTS, "training.steps": 7})
     train_commits(run)
-    shutil.copytree(run.directory / "train", run.directory / "backup")
-    train_commits(run, "train", 5, FORK_SETTINGS)
-    shutil.copytree(run.directory / "backup", run.directory / "train", dirs_exist_ok=True)
-    files = read_tree(run.directory / "train")
-    result = train(run, "train", 5, FORK_SETTINGS)
-    assert result.returncode == 1 and "mixes two runs" in result.stderr
-    assert read_tree(run.directory / "train") == files
+    directory = run.directory / "train"
+    shutil.copytree(directory, run.directory / "backup")
+    expected = train_commits(run, "train", 5, FORK_SETTINGS)
+    reports = {name: (directory / name).read_text()
+               for name in ["run.json", "summary.json", "commits.jsonl"]}
+    curve = read_loss_curve(directory)
+    shutil.copytree(run.directory / "backup", directory, dirs_exist_ok=True)
+    assert evaluate(directory)["digest"] == expected[-1]["digest"]
+    assert "describes an earlier run" in check_success(run_farpipe("verify", directory)).stdout
+    assert train_commits(run) == expected
+    assert {name: (directory / name).read_text() for name in reports} == reports
+    assert read_loss_curve(directory) == curve
 
 
 def test_a_newer_format_is_refused_unchanged(run):
     group = start_forked_workers(run)
     group.kill("b")
     directory = group.get_directory("b")
-    metadata = (directory / "metadata").read_bytes()
-    (directory / "metadata").write_bytes(METADATA_OF_VERSION_2)
-    check_worker_is_refused(group, "b", "metadata has format version 2")
-    (directory / "metadata").write_bytes(metadata)
-    replace_in_history(directory, '"format_version": 1', '"format_version": 2')
-    check_worker_is_refused(group, "b", "forks.json has format version 2")
+    (directory / "metadata").write_bytes(METADATA_OF_VERSION_3)
+    check_worker_is_refused(group, "b", "metadata has format version 3")
 
 
 def test_a_worker_takes_its_damaged_history_from_a_peer(run):
@@ -97,17 +103,19 @@ def test_train_repairs_a_damaged_history(run, name):
     commits = train_commits(run, "train", 5, FORK_SETTINGS)
     runs = read_runs(run.directory / name)
     replace_in_history(run.directory / name, "fork_step", "fork_stop")
-    assert train_commits(run, "train", 5, FORK_SETTINGS) == commits
+    assert train_commits(run) == commits
     assert read_runs(run.directory / name) == runs
 
 
 def test_launch_repairs_damaged_histories(run):
     run.configure(create_workers([1, 1, 1]), {"training.steps": 5})
     assert run.launch() == 0
-    assert run.launch("--fork-at=5", "--set=training.steps=7") == 0
+    fork_directory(run.output_directory, 5, {"training.steps": 7})
+    assert run.launch() == 0
     for directory in [run.output_directory, run.get_worker_directory("s1a")]:
         replace_in_history(directory, "fork_step", "fork_stop")
-    assert run.launch("--fork-at=7", "--set=training.steps=9") == 0
+    fork_directory(run.output_directory, 7, {"training.steps": 9})
+    assert run.launch() == 0
     assert len(run.read_commits()) == 9
     assert not (run.get_worker_directory("s1a") / "lost").exists()
 

@@ -15,6 +15,7 @@ from fork_helpers import WorkerGroup, read_commits, train
 from launched_run import (ENDLESS_RUN, FIXED_STAGES, LaunchedRun, check_success, wait_until,
                           write_shard)
 from released_runs import FIXTURE_DIRECTORY, configure_run
+from run_layout import list_checkpoint_paths
 
 # The settings of the parent, and the changes of its fork at step 2.
 STORED_FORKS = {
@@ -33,15 +34,12 @@ def get_archive_path(name):
     return FIXTURE_DIRECTORY / "codec_forks" / f"{name}-0.3.0.tar.xz"
 
 
-def train_fork(run, name):
-    check_success(train(run, fork_step=2, settings={**STORED_FORKS[name][1], "training.steps": 5}))
-
-
 def write_archive(run, name):
     """Omits the fork's checkpoints, so that it has only its origin and its commit log."""
     configure_run(run, {**STORED_FORKS[name][0], "training.steps": 2})
     check_success(train(run))
-    train_fork(run, name)
+    check_success(train(run, settings={**STORED_FORKS[name][1], "training.steps": 5},
+                        arguments=["--fork-at", 2]))
     paths = sorted(run.directory.glob("train/**/checkpoints/step00000000[345]-*"))
     (run.directory / "expected_path").write_text(str(paths[-1].relative_to(run.directory)))
     for path in paths:
@@ -57,10 +55,11 @@ def test_stored_fork_replays_from_its_origin(run, name):
     with tarfile.open(get_archive_path(name)) as archive:
         archive.extractall(run.directory)
     expected = read_commits(run.directory / "train")
-    train_fork(run, name)
+    check_success(train(run))
     assert read_commits(run.directory / "train") == expected
     # A checkpoint's name has its digest.
-    assert (run.directory / (run.directory / "expected_path").read_text()).exists()
+    expected_name = pathlib.Path((run.directory / "expected_path").read_text()).name
+    assert expected_name in [path.name for path in list_checkpoint_paths(run.directory / "train")]
 
 
 def test_new_worker_joins_a_run_whose_data_a_new_run_refuses(run):

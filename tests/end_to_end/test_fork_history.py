@@ -1,6 +1,6 @@
 """A line of forks keeps its checkpoints, pins and curves, on whichever machines it runs."""
 
-import shutil
+import re
 import tarfile
 
 import pytest
@@ -8,8 +8,8 @@ from fork_helpers import (ALL_SNAPSHOTS, WorkerGroup, evaluate, list_pins, read_
                           read_loss_curve, read_runs, train, train_commits)
 from launched_run import (ENDLESS_RUN, FIXED_STAGES, check_success, create_fault, create_workers,
                           generate_tokens, run_farpipe, wait_until, write_shard)
-from released_forks import FORK_DIRECTORY, SECOND_FORK
-from run_layout import has_fork
+from released_forks import FORK_DIRECTORY
+from run_layout import get_run_directory, has_fork, list_checkpoint_paths
 
 FEW_SNAPSHOTS = {"checkpoint.keep_snapshots": 2, "checkpoint.history_mib": 0}
 
@@ -19,19 +19,13 @@ def check_loss_curve(directory):
                                           for commit in read_commits(directory)]
 
 
-def remove_parents(directory):
-    for path in list(directory.glob("**/parents")):
-        shutil.rmtree(path)
-
-
-def test_pins_origins_and_curves_survive_forks_and_the_removal_of_the_parents(run):
+def test_pins_origins_and_curves_survive_forks(run):
     run.configure([], {**FEW_SNAPSHOTS, "training.steps": 12})
     output = run.directory / "train"
     train_commits(run)
     check_success(run_farpipe("pin", output, "--step", 11))
     train_commits(run, "train", 12, {"training.steps": 21})
     commits = train_commits(run, "train", 21, {"training.steps": 140})
-    remove_parents(output)
     assert list_pins(output).splitlines()[:3] == [
         "step 11: stages 0 1 2, pinned", "step 12: stages 0 1 2", "step 21: stages 0 1 2"]
     for step in [11, 12, 21]:
@@ -48,16 +42,15 @@ def test_a_rollback_keeps_the_pins_after_it_and_can_be_undone(run):
     train_commits(run, "train", 10, {"training.steps": 15, "optimizer.learning_rate": 0.001})
     check_loss_curve(output)
     assert [path.stat().st_mode & 0o007 for path in output.glob("**/checkpoints")] == [0, 0, 0]
-    shutil.rmtree(output / "state/parents")
-    assert "step 20 before a rollback: stages 0 1 2, pinned in pinned/0" in list_pins(output)
-    assert evaluate(output / "state/pinned/0", "--data", run.directory / "val.bin")[
-        "digest"] == original[24]["digest"]
+    assert "step 20 before a rollback: stages 0 1 2, pinned in run 0" in list_pins(output)
+    assert evaluate(output, "--run", 0, "--step", 25)["digest"] == original[24]["digest"]
     check_success(run_farpipe("pin", output, "--remove", "--step", 25))
-    assert "step 25" not in list_pins(output)
+    assert not re.search("step 25.*pinned", list_pins(output))
 
-    assert train_commits(run, "train", 20, {"training.steps": 22})[:20] == original[:20]
+    assert train_commits(run, "train", 20, {
+        "training.steps": 22, "optimizer.learning_rate": 0.001})[:20] == original[:20]
     assert "step 20: stages 0 1 2, pinned" in list_pins(output)
-    assert "rollback" not in list_pins(output)
+    assert "pinned in run" not in list_pins(output)
     check_loss_curve(output)
 
 
@@ -71,7 +64,6 @@ def test_train_replays_across_forks_whose_origins_are_lost(run, intact_step):
                                      "data.train": [str(run.directory / "fork.bin")]})
     settings = {"training.steps": 24, "optimizer.name": "adamw", "optimizer.learning_rate": 0.001}
     commits = train_commits(run, "train", 19, settings)
-    remove_parents(output)
     for path in output.glob("state/runs/*/checkpoints/*-stage1-*"):
         if not path.name.startswith(f"step{intact_step:09}"):
             path.unlink()
@@ -97,7 +89,7 @@ def test_the_removal_of_an_abandoned_pin_reaches_every_machine(run):
     group.wait_for_step("b", 6, run_count=2)
 
     def has_pinned_checkpoint():
-        return any(group.get_directory("b").glob("pinned/0/checkpoints/*"))
+        return list_checkpoint_paths(group.get_directory("b"), step=10, run_index=0)
 
     wait_until(has_pinned_checkpoint, "b keeps the abandoned step")
     check_success(run_farpipe("pin", group.get_directory("a"), "--remove", "--step", 10))
@@ -109,13 +101,13 @@ def test_a_damaged_record_of_the_forks_is_restored(run):
     train_commits(run)
     expected = train_commits(run, "train", 6, {"training.steps": 8})
     for directory in ["train", "train/state"]:
-        (run.directory / directory / "forks.json").write_text("{")
+        (get_run_directory(run.directory / directory) / "record.json").write_text("{")
     assert train_commits(run, settings={"training.steps": 8}) == expected
     assert len(read_runs(run.directory / "train/state")) == 2
 
 
-@pytest.mark.parametrize("has_fork", [False, True])
-def test_replacing_every_machine_keeps_pins_and_snapshots(run, has_fork):
+@pytest.mark.parametrize("is_forked", [False, True])
+def test_replacing_every_machine_keeps_pins_and_snapshots(run, is_forked):
     group = WorkerGroup(run, {**ENDLESS_RUN, **FIXED_STAGES, "checkpoint.snapshot_every": 20})
     layout = [(0, "east"), (0, "east"), (1, "west"), (1, "west")]
     sites = {}
@@ -129,7 +121,7 @@ def test_replacing_every_machine_keeps_pins_and_snapshots(run, has_fork):
         and run_farpipe("pin", group.get_directory("old0"), "--step", step).returncode == 0
         and step, "a snapshot is pinned")
     steps = [20, pinned_step]
-    if has_fork:
+    if is_forked:
         group.wait_for_step("old0", pinned_step + 2)
         steps.append(group.fork("old0", {"optimizer.learning_rate": 0.01}))
         group.wait_for_step("old3", steps[-1] + 1, run_count=2)
@@ -142,7 +134,7 @@ def test_replacing_every_machine_keeps_pins_and_snapshots(run, has_fork):
         wait_until(are_mirrored, "the history is mirrored")
         group.kill(f"old{index}")
         group.start(f"new{index}", stage, site=site)
-    group.wait_for_step("new3", pinned_step + 400, run_count=1 + has_fork)
+    group.wait_for_step("new3", pinned_step + 400, run_count=1 + is_forked)
     wait_until(are_mirrored, "the history is mirrored")
     assert f"step {pinned_step}: " in list_pins(group.get_directory("new3")).split(", pinned")[0]
     address = (group.get_directory("new0") / "address").read_text().strip()
@@ -197,7 +189,8 @@ def test_a_worker_with_a_full_disk_follows_a_fork(run):
 def extract_released_fork(command, directory):
     with tarfile.open(FORK_DIRECTORY / f"{command}-0.2.0.tar.xz") as archive:
         archive.extractall(directory)
-    return [command, directory / "config.toml", "--output", directory / "output", "--threads", 1]
+    return [command, directory / "config.toml", "--output", directory / "output", "--threads", 1,
+            "--set=data.train_weights=[1, 3]"]
 
 
 @pytest.mark.parametrize("command", ["train", "launch"])
@@ -205,8 +198,7 @@ def test_a_directory_that_release_0_2_0_forked_opens_whole(tmp_path, command):
     arguments = extract_released_fork(command, tmp_path)
     output = tmp_path / "output"
     commits, abandoned = read_commits(output), read_commits(output / "parents/0")
-    check_success(run_farpipe(*arguments, *SECOND_FORK))
-    remove_parents(output)
+    check_success(run_farpipe(*arguments))
     assert read_commits(output) == commits
     check_loss_curve(output)
     check_success(run_farpipe("verify", output))
@@ -214,16 +206,17 @@ def test_a_directory_that_release_0_2_0_forked_opens_whole(tmp_path, command):
     data = ["--data", tmp_path / "val.bin"]
     for step in [10, 20, 30, 35, 38]:
         assert evaluate(output, *data, "--step", step)["digest"] == commits[step - 1]["digest"]
-    assert evaluate(*output.glob("**/pinned/0"), *data)["digest"] == abandoned[29]["digest"]
+    assert evaluate(output, *data, "--run", 0, "--step", 30)["digest"] == abandoned[29]["digest"]
 
 
 def test_a_fork_of_release_0_2_0_keeps_its_digests_and_its_positions(tmp_path):
     arguments = extract_released_fork("train", tmp_path)
     for path in tmp_path.glob("output/state/checkpoints/step000000038-*"):
         path.unlink()
-    result = check_success(run_farpipe(*arguments, *SECOND_FORK))
+    result = check_success(run_farpipe(*arguments))
     assert "replaying from step 36" in result.stdout
-    result = check_success(run_farpipe(*arguments, "--fork-at=38", "--set=training.steps=40",
+    result = check_success(run_farpipe("fork", tmp_path / "output", tmp_path / "config.toml",
+                                       "--fork-at=38", "--set=training.steps=40",
                                        "--set=data.train_weights=[1, 1]"))
     # That release derived both positions from the 38 x 3 rows of 16 tokens and the last weights.
     assert "Its sources read on after [448, 1376] tokens." in result.stdout

@@ -3,7 +3,7 @@
 import re
 import shutil
 
-from fork_helpers import ALL_SNAPSHOTS, evaluate, list_pins, read_commits, train
+from fork_helpers import ALL_SNAPSHOTS, evaluate, list_pins, read_commits, train, train_commits
 from launched_run import ENDLESS_RUN, check_success, run_farpipe, wait_until
 from test_mirroring import machines  # noqa: F401
 
@@ -20,8 +20,8 @@ def test_backup_updated_after_a_rollback_does_not_yield_the_abandoned_line(run):
     restored_directory = shutil.copytree(backup_directory, run.directory / "restored")
     expected_digest = evaluate(directory)["digest"]
 
-    result = run_farpipe("evaluate", restored_directory)
-    assert "mixes two runs" in result.stderr or expected_digest in result.stdout, result.stdout
+    assert evaluate(restored_directory)["digest"] == expected_digest
+    assert train_commits(run, "restored") == read_commits(directory)
 
 
 def test_pin_is_not_confirmed_by_the_replication_of_another_pin(run, machines):  # noqa: F811
@@ -48,7 +48,7 @@ def test_pin_is_not_confirmed_by_the_replication_of_another_pin(run, machines): 
     assert result.stderr or f"step {step}: stages 0 1, pinned" in listing, result.stdout
 
 
-def test_backup_of_an_abandoned_fork_is_refused_without_its_parents(run):
+def test_backup_of_an_abandoned_fork_yields_the_rollback(run):
     run.configure([], {"model.layers_per_stage": [1], "training.steps": 5,
                        "training.microbatches": 1, "training.validate_every": 1000})
     directory = run.directory / "train"
@@ -57,11 +57,9 @@ def test_backup_of_an_abandoned_fork_is_refused_without_its_parents(run):
     backup_directory = shutil.copytree(directory, run.directory / "backup")
     check_success(train(run, fork_step=5, settings={"training.steps": 10}))
     shutil.copytree(directory, backup_directory, dirs_exist_ok=True)
-    for path in list(backup_directory.glob("**/parents")):
-        shutil.rmtree(path)
 
-    assert "mixes two runs" in run_farpipe("evaluate", backup_directory).stderr
-    assert "mixes two runs" in train(run, "backup", settings={"training.steps": 10}).stderr
+    assert evaluate(backup_directory) == evaluate(directory)
+    assert train_commits(run, "backup") == read_commits(directory)
 
 
 def test_pin_refuses_a_partly_deleted_step_of_a_stopped_train(run):

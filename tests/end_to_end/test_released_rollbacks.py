@@ -12,7 +12,7 @@ import tarfile
 import tempfile
 
 import pytest
-from fork_helpers import evaluate, list_pins, read_commits, read_runs
+from fork_helpers import evaluate, fork_directory, list_pins, read_commits, read_runs
 from launched_run import LaunchedRun, check_success, run_farpipe, wait_until
 from released_runs import FIXTURE_DIRECTORY, configure_run
 
@@ -66,19 +66,16 @@ def test_rollback_continues_and_its_pins_remain_usable(tmp_path, command):
     output = tmp_path / "output"
     expected = json.loads((tmp_path / "expected.json").read_text())
     check_success(run_farpipe("verify", output))
-    check_success(run_farpipe(*list_arguments(command, output), *ROLLBACK))
+    check_success(run_farpipe(*list_arguments(command, output)))
     assert len(read_runs(output)) == 2
     assert read_commits(output) == expected["commits"]
-    for path in list(output.glob("**/parents")):
-        shutil.rmtree(path)
     check_success(run_farpipe("verify", output))
     assert "step 10: stages 0 1, pinned" in list_pins(output)
-    abandoned_pin = evaluate(*output.glob("**/pinned/0"), "--data", tmp_path / "val.bin")
+    abandoned_pin = evaluate(output, "--run", 0, "--step", 20, "--data", tmp_path / "val.bin")
     assert abandoned_pin["digest"] == expected["abandoned"][19]["digest"]
     # A fork at the pinned origin with the first run's settings repeats that run.
-    check_success(run_farpipe(*list_arguments(command, output), "--fork-at=10",
-                              "--set=training.seed=1", "--revert=training.seed",
-                              "--set=training.steps=20", "--revert=training.steps"))
+    fork_directory(output, 10, {"training.seed": 1, "training.steps": 20})
+    check_success(run_farpipe(*list_arguments(command, output)))
     assert [commit["loss"] for commit in read_commits(output)] == [
         commit["loss"] for commit in expected["abandoned"]]
 

@@ -63,7 +63,8 @@ def test_forks_with_the_released_losses(tmp_path, name):
     step = len(read_json_lines(output / "commits.jsonl"))
     command = ["train", tmp_path / "config.toml", "--output", output, "--threads", 1]
     check_success(run_farpipe(*command, "--set", f"checkpoint.snapshot_every={step + 2}"))
-    check_success(run_farpipe(*command, "--fork-at", step + 2))
+    check_success(run_farpipe("fork", output, "--fork-at", step + 2))
+    check_success(run_farpipe(*command))
     expected = json.loads((tmp_path / "expected_commits.json").read_text())
     assert [commit["loss"] for commit in read_json_lines(output / "commits.jsonl")] == [
         commit["loss"] for commit in expected]

@@ -15,8 +15,8 @@ def roll_back(run, final_step, learning_rate):
                   {"training.steps": final_step, "optimizer.learning_rate": learning_rate})
 
 
-@pytest.mark.parametrize("rule", ["rename state/forks.backup.json", "rename state/forks.json",
-                                  "sync pinned/1/checkpoints", "sync switch/2/checkpoints"])
+@pytest.mark.parametrize("rule", ["rename state/record.json", "rename train/record.json",
+                                  "rename train/commits.jsonl", "rename state/commits/"])
 def test_an_interrupted_undo_of_a_rollback_keeps_the_pins(run, faults, rule):
     run.configure([], {**ALL_SNAPSHOTS, "training.steps": 13})
     output = run.directory / "train"
@@ -25,14 +25,14 @@ def test_an_interrupted_undo_of_a_rollback_keeps_the_pins(run, faults, rule):
     commits = train_commits(run, "train", 13, {"training.steps": 20})
     check_success(run_farpipe("pin", output, "--step", 20))
     roll_back(run, 7, 0.001)
-    shutil.rmtree(output / "state/parents")
     faults.set_rules(f"{rule} kill 0")
-    assert train(run, "train", 20, {"training.steps": 22}).returncode == -signal.SIGKILL
+    settings = {"training.steps": 22, "optimizer.learning_rate": 0.002}
+    assert train(run, "train", 20, settings).returncode == -signal.SIGKILL
     faults.set_rules()
-    assert "replaying" not in check_success(train(run, "train", 20, {"training.steps": 22})).stdout
+    assert "replaying" not in check_success(train(run, "train", 20, settings)).stdout
     assert "step 12: stages 0 1 2, pinned" in list_pins(output)
     assert evaluate(output, "--step", 12)["digest"] == commits[11]["digest"]
-    assert not any(output.glob("state/pinned/*/checkpoints/*"))
+    assert "pinned in run" not in list_pins(output)
 
 
 def test_a_fork_prefers_a_pinned_step_to_that_of_a_later_abandoned_run(run):
@@ -42,10 +42,12 @@ def test_a_fork_prefers_a_pinned_step_to_that_of_a_later_abandoned_run(run):
     check_success(run_farpipe("pin", output, "--step", "10,15"))
     roll_back(run, 18, 0.001)
     roll_back(run, 8, 0.002)
-    for path in output.glob("state/*/0/checkpoints/step000000010-stage0-*"):
+    for path in output.glob("state/runs/0-*/checkpoints/step000000010-stage0-*"):
         path.unlink()
-    assert "cannot fork at step 10" in train(run, "train", 10, {"training.steps": 16}).stderr
-    assert train_commits(run, "train", 15, {"training.steps": 16})[:15] == commits[:15]
+    settings = {"training.steps": 16, "optimizer.learning_rate": 0.003}
+    result = train(run, "train", 10, settings)
+    assert result.returncode == 1 and "step 10" in result.stderr
+    assert train_commits(run, "train", 15, settings)[:15] == commits[:15]
 
 
 def quarantine_inherited_checkpoint(run):
@@ -57,7 +59,7 @@ def quarantine_inherited_checkpoint(run):
     [path] = output.glob(DAMAGED_PATTERN)
     content = path.read_bytes()
     path.write_bytes(content[:-1] + bytes([content[-1] ^ 1]))
-    train_commits(run, "train", 8, {"training.steps": 10})
+    train_commits(run)
     assert not path.exists()
     return output, path
 
@@ -67,7 +69,6 @@ def test_a_quarantined_checkpoint_does_not_displace_an_intact_copy(run):
     train_commits(run, "reference")
     shutil.copy(*(run.directory / "reference").glob(DAMAGED_PATTERN), path)
     train_commits(run, "train", 10, {"training.steps": 12})
-    path.unlink()
     train_commits(run, "train", 12, {"training.steps": 14})
     assert path.exists()
     check_success(run_farpipe("verify", output))
@@ -76,6 +77,6 @@ def test_a_quarantined_checkpoint_does_not_displace_an_intact_copy(run):
 def test_a_second_link_to_a_quarantined_checkpoint_is_quarantined(run):
     output, path = quarantine_inherited_checkpoint(run)
     path.hardlink_to(output / "state/lost" / path.name)
-    train_commits(run, "train", 8, {"training.steps": 10})
+    train_commits(run)
     assert not path.exists()
     check_success(run_farpipe("verify", output))

@@ -6,13 +6,13 @@ import os
 import shutil
 import signal
 import socket
-import tempfile
 
 import pytest
 from disk_faults import DiskFaults
-from fork_helpers import ALL_SNAPSHOTS, WorkerGroup, evaluate, list_pins, train
+from fork_helpers import (ALL_SNAPSHOTS, WorkerGroup, evaluate, list_pins, read_loss_curve, train,
+                          train_commits)
 from launched_run import ENDLESS_RUN, TIMEOUT_SECONDS, check_success, run_farpipe, wait_until
-from run_layout import has_fork
+from run_layout import get_run_directory, has_fork
 
 SETTINGS = {**ENDLESS_RUN, **ALL_SNAPSHOTS, "model.layers_per_stage": [1]}
 NEW_RATE = {"optimizer.learning_rate": 0.001}
@@ -56,16 +56,6 @@ def test_switch_continues_without_the_directory_of_the_trace(run):
     check_fork_continues(group)
 
 
-def test_fork_is_refused_if_parents_is_on_another_mount(run):
-    group = start_single_worker(run)
-    with tempfile.TemporaryDirectory(dir="/dev/shm") as archive_directory:
-        if os.stat(archive_directory).st_dev == run.directory.stat().st_dev:
-            pytest.skip("the test's directory is on the file system of /dev/shm")
-        (group.get_directory("a") / "parents").symlink_to(archive_directory)
-        result = group.query("fork", "a", "--set=training.steps=999999")
-    assert result.returncode == 1 and "on the same mount" in result.stderr
-
-
 def test_fork_to_a_retired_int8_version_is_refused(run):
     group = start_single_worker(run, settings={"training.precision": "int8"})
     result = group.query("fork", "a", "--set=training.int8_version=1")
@@ -91,28 +81,30 @@ def test_sigterm_during_a_switch_ends_the_worker(run):
     faults = DiskFaults(run.directory)
     with faults.patch_environment():
         group = start_single_worker(run)
-    faults.set_rules("sync forks.pending delay 2000")
+    faults.set_rules("sync /record.json delay 2000")
     run.start_process(["fork", group.get_directory("a"), *group.secret_option,
                        "--set=training.steps=999999"], run.directory / "fork.log")
-    wait_until(lambda: any(group.get_directory("a").glob("forks.*")), "the fork is recorded")
+    wait_until(lambda: any(group.get_directory("a").glob("runs/1-*/record*")),
+               "the fork is recorded")
     group.processes["a"].terminate()
     assert group.wait_for_exit() == [-signal.SIGTERM]
 
 
 def test_worker_accepts_connections_throughout_a_switch(run):
     faults = DiskFaults(run.directory)
-    faults.set_rules("rename forks.backup delay 1000")
     with faults.patch_environment():
         group = start_single_worker(run)
+    faults.set_rules("rename a/commits.jsonl delay 1000")
     host, port = (group.get_directory("a") / "address").read_text().split(":")
     client = run.start_process(["fork", group.get_directory("a"), *group.secret_option,
                                 "--set=training.steps=999999"], run.directory / "fork.log")
-    wait_until((group.get_directory("a") / "parents").exists, "the switch has begun")
+    wait_until(lambda: any(group.get_directory("a").glob("runs/1-*/commits.jsonl")),
+               "the switch has begun")
     socket.create_connection((host, int(port))).close()
     assert client.wait(TIMEOUT_SECONDS) == 0
 
 
-def test_readers_see_a_rollback_that_is_only_pending(run):
+def test_readers_see_a_rollback_that_is_only_recorded(run):
     group = start_single_worker(run)
     group.kill("a")
     copy = shutil.copytree(group.get_directory("a"), run.directory / "copy")
@@ -121,26 +113,29 @@ def test_readers_see_a_rollback_that_is_only_pending(run):
     group.wait_for_step("a", 8, run_count=2)
     group.kill("a")
     # As if the worker had died directly after it confirmed the fork.
-    shutil.copy(group.get_directory("a") / "forks.json", copy / "forks.pending.json")
+    fork_path = get_run_directory(group.get_directory("a"))
+    (copy / "runs" / fork_path.name).mkdir()
+    shutil.copy(fork_path / "record.json", copy / "runs" / fork_path.name)
+    check_success(run_farpipe("verify", copy))
     assert evaluate(copy) == evaluate(group.get_directory("a"), "--step", 5)
     status = check_success(run_farpipe("status", copy, "--json", *group.secret_option))
     assert json.loads(status.stdout)["last_commit"]["step"] == 5
 
 
-def test_interrupted_rollback_does_not_depend_on_parents(run):
+@pytest.mark.parametrize("rule", ["rename /record.backup.json", "rename train/commits.jsonl",
+                                  "rename train/tensorboard/", "rename state/commits/"])
+def test_interrupted_rollback_keeps_the_pins(run, faults, rule):
     run.configure([], ALL_SNAPSHOTS)
     output_directory = run.directory / "train"
     check_success(train(run))
     list_pins(output_directory, "--step", 20)
     expected = evaluate(output_directory, "--step", 20)
-    faults = DiskFaults(run.directory)
-    faults.set_rules("unlink state/commits/ kill 0")
-    process = run.start_process(
-        ["train", run.config_path, "--output", output_directory, "--threads", 1, "--fork-at", 10,
-         "--set=training.steps=13"], run.directory / "train.log", faults.environment)
-    assert process.wait(TIMEOUT_SECONDS) == -signal.SIGKILL
-    shutil.rmtree(output_directory / "state" / "parents")
-    check_success(train(run, fork_step=10, settings={"training.steps": 13}))
+    shutil.copytree(output_directory, run.directory / "reference")
+    faults.set_rules(f"{rule} kill 0")
+    assert train(run, "train", 10, {"training.steps": 13}).returncode == -signal.SIGKILL
+    faults.set_rules()
+    assert train_commits(run) == train_commits(run, "reference", 10, {"training.steps": 13})
+    assert [step for step, _ in read_loss_curve(output_directory)] == list(range(1, 14))
     assert evaluate(output_directory, "--step", 20) == expected
 
 

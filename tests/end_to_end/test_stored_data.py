@@ -4,6 +4,7 @@ import stat
 
 from launched_run import (ENDLESS_RUN, check_success, create_fault, create_workers,
                           read_json_lines, remove_times, run_farpipe, wait_until)
+from run_layout import get_commit_directory, get_run_directory
 
 
 def flip_bit(path, offset):
@@ -28,7 +29,7 @@ def test_train_resumes_at_the_end_of_a_log_with_a_damaged_record(run):
 
     step_count = len(train_until(300))
     assert (directory / "state").stat().st_mode & stat.S_IRWXO == 0
-    content = flip_bit(directory / "state/commits/000000000001.log", 1000)
+    content = flip_bit(get_commit_directory(directory / "state") / "000000000001.log", 1000)
     commits = train_until(step_count + 5)
     log = run.log_path.read_text()
     assert int(log.split("resuming after step ")[1].split()[0]) >= step_count
@@ -49,6 +50,7 @@ def test_worker_repairs_its_log_and_keeps_the_files_of_the_user(run):
 
     directory = run.get_worker_directory("s1a")
     assert directory.stat().st_mode & stat.S_IRWXO == 0
+    directory = get_run_directory(directory)
     flip_bit(directory / "commits/000000000001.log", 1000)
     kept_paths = [directory / name for name in
                   ["checkpoints/keep.checkpoint", "checkpoints/notes.tmp", "commits/notes.log"]]

@@ -8,6 +8,7 @@ from disk_faults import DiskFaults
 from fork_helpers import ALL_SNAPSHOTS, WorkerGroup, list_pins, train
 from launched_run import (ENDLESS_RUN, FIXED_STAGES, TIMEOUT_SECONDS, check_success, create_fault,
                           create_workers, read_json_lines, run_farpipe)
+from run_layout import get_commit_directory, list_checkpoint_paths
 
 
 def alter_event(directory, worker, kind, **fields):
@@ -17,9 +18,9 @@ def alter_event(directory, worker, kind, **fields):
     path.write_text("".join(json.dumps(event) + "\n" for event in events))
 
 
-def flip_last_bit(path):
+def flip_last_bit(path, offset=-1):
     content = bytearray(path.read_bytes())
-    content[-1] ^= 1
+    content[offset] ^= 1
     path.write_bytes(content)
 
 
@@ -63,13 +64,16 @@ def test_verify_reads_abandoned_pins(run):
     check_success(train(run))
     list_pins(directory, "--step", 20)
     check_success(train(run, fork_step=10, settings={"training.steps": 13}))
-    for name in ["checkpoints", "commits"]:
+    checkpoint_path = max(list_checkpoint_paths(directory, step=20, run_index=0))
+    log_path = get_commit_directory(directory / "state", 0) / "000000000001.log"
+    content = log_path.read_bytes()
+    record_end = len(b"FPCM".join(content.split(b"FPCM")[:21]))
+    for path, offset in [(checkpoint_path, -1), (log_path, record_end - 1)]:
         check_success(run_farpipe("verify", directory))
-        path = max(directory.glob(f"state/pinned/0/{name}/*"))
-        flip_last_bit(path)
+        flip_last_bit(path, offset)
         result = run_farpipe("verify", directory)
-        assert result.returncode == 1 and str(path) in result.stdout
-        flip_last_bit(path)
+        assert result.returncode == 1 and str(path.parent) in result.stdout
+        flip_last_bit(path, offset)
 
 
 def test_verify_accepts_an_output_directory_that_switches_after_its_workers(run):
@@ -108,7 +112,7 @@ def test_verify_finds_the_origin_in_a_worker_that_has_not_switched(run):
     with faults.patch_environment():
         group.start("b", 1)
     group.wait_for_step("b", 12)
-    faults.set_rules("rename forks.backup kill 0")
+    faults.set_rules("rename /record.json kill 0")
     run.start_process(["fork", group.get_directory("a"), *group.secret_option, "--fork-at", 10],
                       run.directory / "fork.log")
     assert group.processes["b"].wait(TIMEOUT_SECONDS) == -signal.SIGKILL

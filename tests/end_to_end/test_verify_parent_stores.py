@@ -1,7 +1,8 @@
-"""Verifies state directories together with the stores of their earlier runs."""
+"""Verifies state directories together with the directories of their earlier runs."""
 
 from fork_helpers import WorkerGroup
 from launched_run import ENDLESS_RUN, FIXED_STAGES, check_success, run_farpipe
+from run_layout import get_run_directory
 
 
 def test_store_of_an_earlier_fork_is_no_violation(run):
@@ -17,7 +18,7 @@ def test_store_of_an_earlier_fork_is_no_violation(run):
     workers.wait_for_exit()
 
     first, last = map(workers.get_directory, ["first", "last"])
-    check_success(run_farpipe("verify", first, last, first / "parents/0"))
-    check_success(run_farpipe("verify", first / "parents/1", last / "parents/1"))
-    result = run_farpipe("verify", first, last, first / "parents/1")
+    check_success(run_farpipe("verify", first, last, get_run_directory(first, 0)))
+    check_success(run_farpipe("verify", get_run_directory(first, 1), get_run_directory(last, 1)))
+    result = run_farpipe("verify", first, last, get_run_directory(first, 1))
     assert result.returncode == 0, result.stdout

@@ -1,0 +1,123 @@
+"""Directories of release 0.3.1 are read unchanged, migrate once, and keep their digests."""
+
+import errno
+import json
+import shutil
+
+import pytest
+from fork_helpers import evaluate, fork_directory, list_pins, read_commits, read_loss_curve
+from launched_run import check_success, read_tree, run_farpipe
+from released_layouts import LAYOUTS, STAGES, extract_layout
+from run_layout import get_run_directory, list_checkpoint_paths, read_history
+from worker_cluster import FixedAddressGroup
+
+
+def list_directories(run, name):
+    if LAYOUTS[name][0] == "worker":
+        return [*map(run.get_worker_directory, STAGES)]
+    return [run.output_directory]
+
+
+def check_abandoned_steps(run, directories, expected):
+    """Step 25 of run 0 is pinned, and its step 30 was only in parents/0."""
+    data = ["--data", run.directory / "val.bin"]
+    for run_index, step in [(0, 25), (0, 30), (1, 25), (1, 35), (2, 10)]:
+        assert evaluate(*directories, *data, "--run", run_index, "--step", step)[
+            "digest"] == expected[run_index][step - 1]["digest"]
+    assert evaluate(*directories, *data, "--run", 0)["digest"] == expected[0][-1]["digest"]
+
+
+def finish_run(run, name):
+    command = LAYOUTS[name][0]
+    if command != "worker":
+        return check_success(run_farpipe(
+            command, run.config_path, "--output", run.output_directory, "--threads", 1,
+            *(["--no-pin"] if command == "launch" else [])))
+    config = run.config_path.read_text()
+    group = FixedAddressGroup(run, {}, names="ab")
+    run.config_path.write_text(config)
+    group.start_workers(STAGES)
+    assert group.wait_for_exit() == [0, 0]
+
+
+@pytest.mark.parametrize("name", LAYOUTS)
+def test_readers_open_a_layout_on_a_read_only_disk(run, faults, name):
+    expected = extract_layout(name, run.directory)
+    directories = list_directories(run, name)
+    files = read_tree(run.output_directory)
+    faults.set_rules(f"create {run.output_directory}/ errno {errno.EROFS}")
+    check_abandoned_steps(run, directories, expected)
+    newest = evaluate(*directories, "--data", run.directory / "val.bin")
+    assert newest["step"] >= 35 and newest["digest"] == expected[2][newest["step"] - 1]["digest"]
+    check_success(run_farpipe("export", *directories, "--output", run.directory / "model"))
+    check_success(run_farpipe("verify", *directories))
+    assert "step 25 before a rollback: stages 0 1, pinned in run 0" in list_pins(*directories)
+    if not name.startswith("train"):
+        (run.directory / "secret").write_text("a secret of enough characters")
+        (run.directory / "secret").chmod(0o600)
+        status = run_farpipe("status", directories[0], "--json", "--secret-file",
+                             run.directory / "secret")
+        assert json.loads(status.stdout)["last_commit"]["step"] >= 35
+    assert read_tree(run.output_directory) == files
+
+
+@pytest.mark.parametrize("name", [pytest.param(name, marks=pytest.mark.sanitized)
+                                  if name == "train-switching" else name for name in LAYOUTS])
+def test_a_run_continues_and_keeps_what_the_release_kept(run, name):
+    expected = extract_layout(name, run.directory)
+    directories = list_directories(run, name)
+    names = {path.name for path in run.output_directory.glob("**/parents/*/checkpoints/*")}
+    finish_run(run, name)
+    for directory in directories:
+        assert read_commits(directory) == expected[2]
+        assert len(read_history(directory)) == 3
+        assert read_commits(get_run_directory(directory, 0)) == expected[0]
+        assert [step for step, _ in read_loss_curve(directory)][:35] == list(range(1, 36))
+    for pattern in ["parents", "pinned", "switch", "fork*", "identity.json", "run.backup.json"]:
+        assert not list(run.output_directory.glob(f"**/{pattern}"))
+    assert names <= {path.name for path in
+                     list_checkpoint_paths(run.output_directory, run_index=None)}
+    check_abandoned_steps(run, directories, expected)
+    check_success(run_farpipe("verify", *directories))
+
+
+@pytest.mark.parametrize("target", ["migrated", "backup"])
+def test_a_copy_between_a_migrated_directory_and_its_backup_yields_one_run(run, target):
+    expected = extract_layout("train", run.directory)
+    backup_directory = shutil.copytree(run.output_directory, run.directory / "backup")
+    fork_directory(run.output_directory, 10, {"training.steps": 12, "training.seed": 3})
+    finish_run(run, "train")
+    commits = read_commits(run.output_directory)
+    if target == "migrated":
+        shutil.copytree(backup_directory, run.output_directory, dirs_exist_ok=True)
+    else:
+        shutil.copytree(run.output_directory, backup_directory, dirs_exist_ok=True)
+        shutil.rmtree(run.output_directory)
+        backup_directory.rename(run.output_directory)
+    assert evaluate(run.output_directory)["digest"] == commits[-1]["digest"]
+    finish_run(run, "train")
+    assert read_commits(run.output_directory) == commits
+    check_abandoned_steps(run, [run.output_directory], expected)
+    check_success(run_farpipe("verify", run.output_directory))
+
+
+def test_a_directory_that_was_mixed_before_its_migration_is_refused_unchanged(run):
+    extract_layout("train", run.directory)
+    # As after a copy of the directory from before the forks.
+    shutil.copytree(run.output_directory / "parents/0", run.output_directory, dirs_exist_ok=True)
+    files = read_tree(run.output_directory)
+    for result in [run_farpipe("train", run.config_path, "--output", run.output_directory),
+                   run_farpipe("evaluate", run.output_directory)]:
+        assert result.returncode == 1 and "mixes two runs" in result.stderr
+    assert read_tree(run.output_directory) == files
+
+
+def test_a_damaged_forks_json_is_replaced_from_the_other_directory(run):
+    expected = extract_layout("launch", run.directory)
+    for directory in [run.output_directory, run.get_worker_directory("s1a")]:
+        for name in ["forks.json", "forks.backup.json"]:
+            (directory / name).write_text("{")
+    finish_run(run, "launch")
+    assert read_commits(run.output_directory) == expected[2]
+    assert not (run.get_worker_directory("s1a") / "lost").exists()
+    check_abandoned_steps(run, [run.output_directory], expected)
