@@ -187,6 +187,11 @@ add noise. `test_pytorch_reference.py` is the test of the requirement that gradi
 
 | test | old check | new check | independent review |
 | --- | --- | --- | --- |
+| `test_every_worker_logs_the_commit_of_a_stop` | Skipped by default and expected to fail; delays and a sleep made the race, and it returned early if the fork won | Always runs. Barriers hold the fork's check and one append, the fork must be refused, and the log must reach the stop's step. `runtime.disk_timeout_ms` is raised so that the held append does not count as a hung disk | |
+| `test_a_worker_pins_a_step_that_only_others_store` | The output of the change has "no checkpoint here, pinned" | The directory's listing has that line; the change prints all stages and no warning | |
+| `test_snapshot_that_expired_before_a_rollback_is_refused` | Forked by starting with `--fork-at` | Forks paused workers; the same assertion | |
+| `test_undoing_a_short_rollback_pins_nothing` | Undid a finished rollback | Pins the step during that rollback, and removes the pin before undoing it; the same assertion | |
+| `Cluster::PinStep` of the simulator | Wrote the pin's file, and the node reloaded it | Follows a `PinQuery`: the node gets the pin, and a disk job stores it. The states that exist after that job must never be deleted | |
 
 ### Durability
 

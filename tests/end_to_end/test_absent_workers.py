@@ -23,7 +23,8 @@ def test_a_worker_pins_a_step_that_only_others_store(run):
     directory = group.get_directory("late")
     assert "step 20:" not in list_pins(directory)
     result = check_success(run_farpipe("pin", directory, "--step", 20))
-    assert "step 20: no checkpoint here, pinned" in result.stdout
+    assert "step 20: stages 0 1, pinned" in result.stdout and result.stderr == ""
+    assert "step 20: no checkpoint here, pinned" in list_pins(directory)
     wait_until(lambda: ", pinned" in list_pins(group.get_directory("c")), "the others have the pin")
     for step in [21, 2_000_000]:
         result = run_farpipe("pin", directory, "--step", step)

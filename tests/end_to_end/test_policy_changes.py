@@ -3,7 +3,7 @@
 import json
 
 import pytest
-from fork_helpers import ALL_SNAPSHOTS, WorkerGroup, list_pins, train, train_commits
+from fork_helpers import ALL_SNAPSHOTS, WorkerGroup, fork_directory, list_pins, train, train_commits
 from launched_run import ENDLESS_RUN, FIXED_STAGES, check_success, run_farpipe, wait_until
 
 RARE_SNAPSHOTS = "--set=checkpoint.snapshot_every=1000"
@@ -31,8 +31,13 @@ def wait_for_policy(group, name, prefix):
 def test_undoing_a_short_rollback_pins_nothing(run):
     run.configure([], {"training.steps": 8})
     train_commits(run)
-    for fork_step, final_step in [(8, 24), (8, 9), (24, 26)]:
-        train_commits(run, "train", fork_step, {"training.steps": final_step})
+    train_commits(run, "train", 8, {"training.steps": 24})
+    # The rollback finishes, so it would delete the step that undoes it.
+    list_pins(run.directory / "train", "--step", 24)
+    train_commits(run, "train", 8, {"training.steps": 9})
+    list_pins(run.directory / "train", "--remove")
+    fork_directory(run.directory / "train", 24, {"training.steps": 26}, ["--run", 1])
+    train_commits(run)
     assert "pinned" not in list_pins(run.directory / "train")
 
 
