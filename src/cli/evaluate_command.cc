@@ -9,6 +9,7 @@
 #include "cli/config_options.h"
 #include "cli/model_options.h"
 #include "data/mixture_record.h"
+#include "data/recorded_data.h"
 #include "fork/stored_mixtures.h"
 #include "store/run_directory.h"
 #include "trainer/local_pipeline.h"
@@ -105,8 +106,13 @@ Dataset OpenValidation(const StoredModel& model, const std::vector<std::string>&
 
 Dataset OpenRecordedValidation(const ModelOptions& options, const StoredModel& model) {
   const RecordedData recorded = FindRecordedData(options, model.step);
+  ExpectedData expected{.has_digest = std::bind_front(HasData, recorded.run)};
+  for (const std::string& source : options.sources) {
+    std::ranges::move(ParseTokenFileLists(ReadStoredInputs(source, InputKind::kTokenFiles)),
+                      std::back_inserter(expected.file_lists));
+  }
   const auto open_validation = [&](const DataConfig& data) {
-    Dataset validation = OpenValidation(model, data.validation);
+    Dataset validation = OpenValidation(model, FindValidationFiles(data.validation, expected));
     CheckValidationIsUnchanged(validation, {recorded.run, data}, options.sources,
                                GetSamplingSettings(model.step.definition));
     return validation;

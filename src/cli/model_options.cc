@@ -6,9 +6,8 @@
 #include "client/run_locator.h"
 #include "data/added_token_lists.h"
 #include "data/added_tokens.h"
-#include "data/tokenizer_merge.h"
-#include "data/tokenizer_record.h"
 #include "data/vocabulary.h"
+#include "inference/run_tokenizer.h"
 #include "model/fingerprint.h"
 #include "stage/run_inputs.h"
 #include "store/run_directory.h"
@@ -16,47 +15,6 @@
 #include "trainer/run_report.h"
 
 namespace farpipe {
-namespace {
-
-std::optional<TokenizerFile> SelectRunFile(const DataTokenizer& record, Digest run_key) {
-  const TokenizerFile* file = record.FindRunFile(run_key);
-  return file != nullptr ? *file : record.file;
-}
-
-// Returns the settings of one run. Reads `sources` only while `record`, which has a file, and those
-// read so far are partial or have missed that run.
-TokenizerFile CollectRunSettings(DataTokenizer record, const std::vector<CheckpointSource>& sources,
-                                 Digest run_key) {
-  const TokenizerFile first_file = record.file.value();
-  std::optional<TokenizerFile> partial_file;
-  std::optional<TokenizerFile> stale_file;
-  for (auto source = sources.begin();; record = FindRecordedTokenizer({*source++})) {
-    if (const TokenizerFile* file = record.FindRunFile(run_key)) {
-      if (!record.is_partial) return *file;
-      if (!partial_file) partial_file = *file;
-    } else if (!record.is_partial && !stale_file) {
-      stale_file = record.file;
-    }
-    if (source == sources.end()) break;
-  }
-  if (!stale_file) return partial_file.value_or(first_file);
-  if (partial_file) MergeCorpusSettings(*partial_file, *stale_file);
-  return *stale_file;
-}
-
-// Up to release 0.3.0, a record that lacks the initial weights' settings is not marked as partial.
-void AdoptChatTemplate(const std::vector<CheckpointSource>& sources, Digest run_key,
-                       TokenizerFile& file) {
-  for (const CheckpointSource& source : sources) {
-    if (!ReadChatTemplates(file).empty()) return;
-    std::optional<TokenizerFile> other = SelectRunFile(FindRecordedTokenizer({source}), run_key);
-    if (!other || ReadChatTemplates(*other).empty()) continue;
-    MergeCorpusSettings(file, *other);
-    file = std::move(*other);
-  }
-}
-
-}  // namespace
 
 std::vector<CheckpointSource> ModelOptions::ListSources() const {
   std::vector<CheckpointSource> holders;
@@ -71,29 +29,19 @@ std::vector<CheckpointSource> ModelOptions::ListSources() const {
 StoredModel ModelOptions::LoadModel() const {
   SelectVerifiedIsa();
   const std::vector<CheckpointSource> holders = ListSources();
-  // The tokenizer comes first, because running workers may exit during a long download.
-  std::vector<CheckpointSource> tokenizer_sources;
+  std::vector<CheckpointSource> input_sources;
   for (const std::string& source : sources) {
     if (!secret_file.empty()) break;
-    tokenizer_sources.push_back(
-        {.name = source, .read_tokenizer = [&source] { return ReadRecordedTokenizer(source); }});
+    input_sources.push_back(
+        {.name = source, .read_inputs = [&source] { return ReadInputRecord(source); }});
   }
-  tokenizer_sources.insert(tokenizer_sources.end(), holders.begin(), holders.end());
-  DataTokenizer tokenizer = FindRecordedTokenizer(tokenizer_sources);
+  input_sources.insert(input_sources.end(), holders.begin(), holders.end());
+  TokenizerCollector collector(std::move(input_sources));
   CommittedStep committed =
       LoadCommittedStep(holders, step > 0 ? std::optional(Step(step)) : std::nullopt, run);
-  if (!tokenizer.file) {
-    DataTokenizer of_data = IdentifyDataTokenizer(committed);
-    if (of_data.FindDigest()) tokenizer = std::move(of_data);
-  }
-  const Digest run_key = ComputeLineageKey(committed.definition);
-  if (tokenizer.file && !tokenizer.run_keys.empty()) {
-    tokenizer.file = CollectRunSettings(tokenizer, tokenizer_sources, run_key);
-  }
-  if (tokenizer.file && !committed.definition.origin.initial_weights_digest.empty()) {
-    AdoptChatTemplate(tokenizer_sources, run_key, *tokenizer.file);
-  }
-  return {std::move(committed), std::move(tokenizer)};
+  auto [tokenizer, error] =
+      collector.FindTokenizer(committed, [&] { return IdentifyDataTokenizer(committed); });
+  return {std::move(committed), std::move(tokenizer), std::move(error)};
 }
 
 mode_t ModelOptions::ComputeDeniedOutputModes(const std::filesystem::path& output_path) const {
@@ -129,6 +77,7 @@ DataTokenizer ModelOptions::IdentifyDataTokenizer(const CommittedStep& step) con
 }
 
 std::optional<TokenizerFile> StoredModel::SelectTokenizer(const std::string& given_path) const {
+  if (given_path.empty() && !tokenizer_error.empty()) throw Error("{}", tokenizer_error);
   std::optional<TokenizerFile> recorded = tokenizer.file;
   // A fork may have added chats with the checkpoint's tokenizer.json to data of another file.
   if (recorded && recorded->ParsesSpecialTokens() &&
@@ -149,7 +98,7 @@ std::optional<TokenizerFile> StoredModel::SelectTokenizer(const std::string& giv
   }
   if (recorded && recorded->document_tokens) {
     given.document_tokens = recorded->document_tokens;
-  } else if (tokenizer.identity) {
+  } else if (tokenizer.identity && tokenizer_error.empty()) {
     AdoptDocumentTokens(*tokenizer.identity, given);
   }
   RemoveUntrainedTokens(given);

@@ -16,10 +16,11 @@ namespace farpipe {
 
 struct StoredModel {
   CommittedStep step;
-  DataTokenizer tokenizer;  // What is known about the run's.
+  DataTokenizer tokenizer;      // What is known about the run's.
+  std::string tokenizer_error;  // See StepTokenizer.
 
   // Returns the run's tokenizer, or nothing if it is unknown and `given_path` is empty. Throws
-  // Error if `given_path` is another tokenizer.
+  // Error if `given_path` is another tokenizer, or is empty although the recorded one is lost.
   std::optional<TokenizerFile> SelectTokenizer(const std::string& given_path) const;
 };
 

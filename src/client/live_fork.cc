@@ -72,6 +72,10 @@ class ClusterFork {
     const RunCommit checked_commit = SelectCheckedCommit();
     if (!request_.step) CheckLastCommitIsKnown();
     const RunHistory history = history_;
+    if (!request_.file_config.data.train.empty() ||
+        std::ranges::any_of(ReadOverrides(request_.overrides).given_settings, IsDataSetting)) {
+      request_.file_lists = FetchFileLists();
+    }
     const ForkPlan plan(request_, history, checked_commit);
     plan.AppendFork(checked_commit, last_step_, result_);
     if (!result_.is_repeated) CheckWorkers(plan.tokenizer());
@@ -90,6 +94,24 @@ class ClusterFork {
   }
 
  private:
+  // Asks until a worker has the list of the current run.
+  std::vector<TokenFileList> FetchFileLists() const {
+    InputRecord record;
+    const auto is_current = [&](const InputReference& reference) {
+      return reference.kind == InputKind::kTokenFiles &&
+             HasData(history_.back(), reference.owner) && record.objects.contains(reference.digest);
+    };
+    for (const auto& [name, route] : routes_) {
+      if (std::ranges::any_of(record.references, is_current)) break;
+      try {
+        record.MergeRecord(client_.FetchInputs(route));
+      } catch (const Error&) {
+        continue;  // CheckWorkers reports a worker that does not answer.
+      }
+    }
+    return ParseTokenFileLists(record);
+  }
+
   // A restarted worker knows only its own log until it reaches every stage or times a step.
   void CheckLastCommitIsKnown() const {
     const auto is_current = [](const RunLocator::Contact& contact) {
@@ -287,7 +309,7 @@ class ClusterFork {
   }
 
   const WorkerClient& client_;
-  const ForkRequest& request_;
+  ForkRequest request_;
   const std::vector<RunLocator::Contact> contacts_;
   RetentionLease lease_{client_};
   ThreadPool pool_{kMaxConcurrentQueries};

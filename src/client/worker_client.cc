@@ -58,10 +58,15 @@ SharedBytes WorkerClient::QueryCheckpoints(const WorkerRoute& route,
   return SharedBytes(SendOnRoute(route, Serialize(Query(query)), kDiskTimeout));
 }
 
-DataTokenizer WorkerClient::FetchTokenizer(const WorkerRoute& route) const {
-  return Deserialize<DataTokenizer>(
-      SendOnRoute(route, Serialize(Query(TokenizerQuery())), kDiskTimeout),
-      "tokenizer of worker " + route.name);
+InputRecord WorkerClient::FetchInputs(const WorkerRoute& route) const {
+  return Deserialize<InputRecord>(SendOnRoute(route, Serialize(Query(InputsQuery())), kDiskTimeout),
+                                  "inputs of worker " + route.name);
+}
+
+InputRecord WorkerClient::FetchInputs(const std::string& address) const {
+  return Deserialize<InputRecord>(
+      SendRepeatableQuery(address, *tls_context_, Serialize(Query(InputsQuery())), kDiskTimeout),
+      "inputs of " + address);
 }
 
 ForkInventory WorkerClient::FetchForkInventory(const WorkerRoute& route, bool delays_stop) const {

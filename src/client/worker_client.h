@@ -5,7 +5,7 @@
 #include <variant>
 
 #include "config/run_history.h"
-#include "data/data_tokenizer.h"
+#include "data/input_record.h"
 #include "fork/stage_capacity.h"
 #include "status/status_document.h"
 #include "status/status_report.h"
@@ -50,7 +50,7 @@ struct PinQuery {
   PinSet pins;
   FARPIPE_FIELDS(pins)
 };
-struct TokenizerQuery {
+struct InputsQuery {
   FARPIPE_FIELDS()
 };
 struct ForkCheckQuery {
@@ -64,7 +64,7 @@ struct AddressedQuery {
   FARPIPE_FIELDS(destination, is_relayed, request)
 };
 using Query = std::variant<StatusQuery, CheckpointQuery, ForkInventoryQuery, ForkQuery,
-                           ForkCheckQuery, TokenizerQuery, AddressedQuery, LeaseQuery, PinQuery>;
+                           ForkCheckQuery, InputsQuery, AddressedQuery, LeaseQuery, PinQuery>;
 
 struct WorkerRoute {
   WorkerName name;
@@ -105,8 +105,9 @@ class WorkerClient {
   void CheckRoute(const WorkerRoute& route) const;
   // Returns AnswerCheckpointQuery of the worker's state directory.
   SharedBytes QueryCheckpoints(const WorkerRoute& route, const CheckpointQuery& query) const;
-  // Returns ReadRecordedTokenizer of the worker's state directory.
-  DataTokenizer FetchTokenizer(const WorkerRoute& route) const;
+  // Returns ReadInputRecord of the worker's state directory.
+  InputRecord FetchInputs(const WorkerRoute& route) const;
+  InputRecord FetchInputs(const std::string& address) const;
   // With `delays_stop`, a stop request waits for a few seconds, so that it does not split
   // StartFork.
   ForkInventory FetchForkInventory(const WorkerRoute& route, bool delays_stop) const;

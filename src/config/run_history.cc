@@ -8,6 +8,7 @@
 #include "base/error.h"
 #include "config/run_definition.h"
 #include "config/settings_table.h"
+#include "data/window_order.h"
 
 namespace farpipe {
 namespace {
@@ -18,14 +19,37 @@ std::vector<std::string> ListSettingLines(RunDefinition definition) {
   return lines;
 }
 
-std::string DescribeSources(const RunRecord& fork) {
-  const MixtureStart start = ParseDefinition(fork.definition).GetMixtureStart();
-  if (start.sources.empty()) return "";
-  std::vector<int64_t> counts(fork.mixture.size());
-  for (size_t index = 0; index < counts.size(); ++index) {
-    counts[index] = start.sources.at(index).token_count;
+std::string DescribeNewSource(const SourcePosition& source, int sequence_length) {
+  if (source.extensions.empty()) {
+    return "is read from its start. If it has files that the run has read, they are read again";
   }
-  return fmt::format("\nIts sources read on after [{}] tokens.", fmt::join(counts, ", "));
+  int64_t added_count = 0;
+  for (const TokenRange& range : source.extensions.back().added_ranges) {
+    added_count += range.token_count;
+  }
+  return fmt::format(
+      "has {} more tokens in added files. The fork first reads the {} tokens of it that the run "
+      "has "
+      "not read, and then whole epochs",
+      added_count, CountUnreadWindows(source.extensions, sequence_length) * sequence_length);
+}
+
+std::string DescribeSources(const RunRecord& fork) {
+  const RunDefinition definition = ParseDefinition(fork.definition);
+  const MixtureStart start = definition.GetMixtureStart();
+  if (start.sources.empty()) return "";
+  std::vector<int64_t> counts;
+  std::string text;
+  for (size_t index = 0; index < fork.mixture.size(); ++index) {
+    const SourcePosition& source = start.sources.at(index);
+    counts.push_back(source.token_count);
+    if (source.token_count > 0) continue;
+    text += fmt::format("\n{} {}.",
+                        fork.mixture.size() > 1 ? fmt::format("Source {}", index) : "data.train",
+                        DescribeNewSource(source, definition.training.sequence_length));
+  }
+  if (std::ranges::count(counts, 0) == std::ssize(counts)) return text;
+  return fmt::format("\nIts sources read on after [{}] tokens.{}", fmt::join(counts, ", "), text);
 }
 
 }  // namespace

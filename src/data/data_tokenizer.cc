@@ -107,13 +107,6 @@ void MergeIdentity(const TokenizerIdentity& identity, const std::string& name,
 
 }  // namespace
 
-const TokenizerFile* DataTokenizer::FindRunFile(Digest run_key) const {
-  for (const TokenizerVersion& version : earlier_versions) {
-    if (version.run_keys.contains(run_key)) return &version.file;
-  }
-  return file && run_keys.contains(run_key) ? &*file : nullptr;
-}
-
 std::optional<Digest> DataTokenizer::FindDigest() const {
   if (identity) return identity->digest;
   if (file) return file->ComputeContentDigest();

@@ -2,7 +2,6 @@
 
 #include <filesystem>
 #include <optional>
-#include <set>
 #include <vector>
 
 #include "data/shard.h"
@@ -15,26 +14,15 @@ struct RunLineage {
   std::vector<Digest> earlier_keys;
   Digest parent_key;
   Digest key;
-};
-
-// The tokenizer's settings in some runs, which a later fork has changed.
-struct TokenizerVersion {
-  TokenizerFile file;
-  std::set<Digest> run_keys;
-  FARPIPE_FIELDS(file, run_keys)
+  bool lacks_checkpoint = false;  // The run has initial weights, but this machine does not.
 };
 
 // What is known about the tokenizer that wrote some token files.
 struct DataTokenizer {
   std::optional<TokenizerIdentity> identity;  // from the headers that `prepare` writes
   std::optional<TokenizerFile> file;          // from beside the token files, or from the checkpoint
-  std::set<Digest> run_keys;                  // The runs that `file` is known to apply to.
-  std::vector<TokenizerVersion> earlier_versions;
-  bool is_partial = false;  // It may lack the settings of the initial weights or of earlier data.
-  FARPIPE_FIELDS(identity, file, run_keys, earlier_versions, is_partial)
+  FARPIPE_FIELDS(identity, file)
 
-  // Returns null unless a version is known to apply to that run.
-  const TokenizerFile* FindRunFile(Digest run_key) const;
   std::optional<Digest> FindDigest() const;
   // True only if both are known, and differ.
   bool DiffersFrom(const DataTokenizer& other) const;

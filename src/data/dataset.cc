@@ -1,8 +1,6 @@
 #include "data/dataset.h"
 
 #include <algorithm>
-#include <array>
-#include <bit>
 #include <cmath>
 #include <map>
 #include <numeric>
@@ -10,34 +8,16 @@
 #include <string_view>
 #include <utility>
 
-#include "base/random.h"
 #include "data/corpus_directory.h"
 #include "data/data_pattern.h"
 #include "data/mixture_record.h"
 #include "data/tokenizer_record.h"
+#include "data/window_order.h"
 
 namespace farpipe {
 namespace {
 
-constexpr uint64_t kWindowOrderPurpose = 0x64617461;  // "data"
 constexpr const char* kIndexDirectoryName = "data_index";
-
-// Returns the image of `index` under the permutation of [0, count) that `key` selects: a Feistel
-// network on the enclosing power of four, applied until the result is in range.
-uint64_t PermuteIndex(uint64_t index, uint64_t count, const RandomStream& key) {
-  constexpr uint64_t kRoundCount = 8;
-  const int half_bits = static_cast<int>(std::bit_width(count) + 1) / 2;
-  const uint64_t half_mask = (uint64_t{1} << half_bits) - 1;
-  do {
-    uint64_t left = index >> half_bits;
-    uint64_t right = index & half_mask;
-    for (uint64_t round = 0; round < kRoundCount; ++round) {
-      left = std::exchange(right, left ^ (key.GetBits(right * kRoundCount + round) & half_mask));
-    }
-    index = (left << half_bits) | right;
-  } while (index >= count);
-  return index;
-}
 
 // Returns the stride nearest above count / golden ratio that is coprime to `count`. Its multiples
 // visit all of [0, count), and every prefix of them is close to evenly spaced.
@@ -47,17 +27,11 @@ uint64_t ChooseSpreadingStride(uint64_t count) {
   return stride;
 }
 
-// Window w is tokens [w * sequence_length, (w + 1) * sequence_length], both ends included.
-uint64_t CountWindows(const TokenStream& stream, const SamplingSettings& settings) {
-  return (stream.token_count() - 1) / settings.sequence_length;
-}
-
-void AppendWindow(const TokenStream& stream, uint64_t window, const SamplingSettings& settings,
+void AppendWindow(const TokenStream& stream, int64_t position, const SamplingSettings& settings,
                   std::vector<int32_t>& tokens) {
   const size_t row_size = settings.sequence_length + 1;
   tokens.resize(tokens.size() + row_size);
-  stream.ReadTokens(static_cast<int64_t>(window) * settings.sequence_length,
-                    std::span(tokens).last(row_size));
+  stream.ReadTokens(position, std::span(tokens).last(row_size));
 }
 
 void CheckTokenCount(int64_t token_count, std::string_view name, const SamplingSettings& settings) {
@@ -133,14 +107,6 @@ void CheckValidationIsNoCopy(std::span<const Shard> train, const std::vector<Sha
   }
 }
 
-// `directory` is an output directory or a state directory.
-bool HasCommits(const std::filesystem::path& directory) {
-  return std::ranges::any_of(std::array{"commits", "commits.jsonl"}, [&](const char* name) {
-    std::error_code error;
-    return !std::filesystem::is_empty(directory / name, error) && !error;
-  });
-}
-
 void CheckDirectories(const DataSources& sources) {
   for (const auto* patterns : {&sources.train_patterns, &sources.validation_patterns}) {
     for (const std::string& pattern : *patterns) {
@@ -153,6 +119,39 @@ void CheckDirectories(const DataSources& sources) {
 
 }  // namespace
 
+bool HasCommits(const std::filesystem::path& directory) {
+  std::error_code error;
+  std::vector<std::filesystem::path> paths = {directory / "commits", directory / "commits.jsonl"};
+  for (const auto& run : std::filesystem::directory_iterator(directory / "runs", error)) {
+    paths.push_back(run.path() / "commits");
+  }
+  return std::ranges::any_of(paths, [&](const std::filesystem::path& path) {
+    return !std::filesystem::is_empty(path, error) && !error;
+  });
+}
+
+FileSelection MatchDataFiles(const DataSources& sources) {
+  CheckDirectories(sources);
+  FileSelection selection;
+  if (!sources.train_weights.empty()) {
+    const std::vector<uint64_t> weights = QuantizeWeights(sources);
+    for (size_t i = 0; i < weights.size(); ++i) {
+      if (weights[i] == 0) continue;
+      selection.push_back(
+          {fmt::format("data.train[{}]", i), {sources.train_patterns[i]}, weights[i]});
+    }
+  } else if (!sources.train_patterns.empty()) {
+    selection.push_back({"data.train", sources.train_patterns});
+  }
+  selection.push_back({"data.validation", sources.validation_patterns});
+  for (SourcePaths& source : selection) {
+    for (const std::string& pattern : source.patterns) {
+      std::ranges::move(ExpandPattern(pattern), std::back_inserter(source.paths));
+    }
+  }
+  return selection;
+}
+
 Dataset::Dataset(std::vector<Source> sources, TokenStream validation, DataTokenizer tokenizer,
                  const SamplingSettings& settings)
     : sources_(std::move(sources)),
@@ -164,38 +163,33 @@ Dataset::Dataset(std::vector<Source> sources, TokenStream validation, DataTokeni
   digest_ = ComputeDigestWith(mixture_);
 }
 
-Digest Dataset::ComputeDigestWith(const Mixture& mixture) const {
+Digest ComputeDataDigest(const Mixture& mixture, Digest validation_digest) {
   std::vector<Digest> digests;
   for (const auto& [digest, weight] : mixture) {
     digests.push_back(digest);
     if (mixture.size() > 1) digests.push_back({.low = weight});
   }
-  digests.push_back(validation_.digest());
+  digests.push_back(validation_digest);
   return ComputeDigest(AsBytes(std::span(digests)));
 }
 
 Dataset Dataset::Open(const DataSources& sources, const SamplingSettings& settings,
                       const ProgressCallback& report_progress) {
-  CheckDirectories(sources);
+  return OpenFiles(sources, MatchDataFiles(sources), settings, report_progress);
+}
+
+Dataset Dataset::OpenFiles(const DataSources& sources, const FileSelection& selection,
+                           const SamplingSettings& settings,
+                           const ProgressCallback& report_progress) {
   // Every check that needs no tokens comes before the long read.
   std::vector<std::pair<ShardSequence, uint64_t>> weighted_files;
   std::vector<Shard> shards;
-  const auto add_source = [&](const std::vector<std::string>& patterns, uint64_t weight,
-                              const std::string& name) {
-    const ShardSequence& files = weighted_files.emplace_back(patterns, weight).first;
-    CheckTokenCount(files.token_count(), name, settings);
+  for (const SourcePaths& source : std::span(selection).first(selection.size() - 1)) {
+    const ShardSequence& files = weighted_files.emplace_back(source.paths, source.weight).first;
+    CheckTokenCount(files.token_count(), source.setting_name, settings);
     shards.insert(shards.end(), files.shards().begin(), files.shards().end());
-  };
-  if (!sources.train_weights.empty()) {
-    const std::vector<uint64_t> weights = QuantizeWeights(sources);
-    for (size_t i = 0; i < weights.size(); ++i) {
-      if (weights[i] == 0) continue;
-      add_source({sources.train_patterns[i]}, weights[i], fmt::format("data.train[{}]", i));
-    }
-  } else if (!sources.train_patterns.empty()) {
-    add_source(sources.train_patterns, 1, "data.train");
   }
-  ShardSequence validation(sources.validation_patterns);
+  ShardSequence validation(selection.back().paths);
   if (!sources.validation_patterns.empty()) {
     CheckTokenCount(validation.token_count(), "data.validation", settings);
   }
@@ -230,8 +224,6 @@ Dataset Dataset::Open(const DataSources& sources, const SamplingSettings& settin
     if (!sources.is_existing_run) new_data_error = error.what();
   }
   if (!new_data_error.empty() && used_data.empty()) throw NewDataError("{}", new_data_error);
-  tokenizer.run_keys = {sources.lineage.key};
-  tokenizer.is_partial = sources.lacks_checkpoint || !sources.lineage.earlier_keys.empty();
 
   const auto open_stream = [&](ShardSequence& files) {
     const std::filesystem::path& directory = sources.record_directory;
@@ -247,6 +239,7 @@ Dataset Dataset::Open(const DataSources& sources, const SamplingSettings& settin
     throw NewDataError("{}", new_data_error);
   }
   dataset.lineage_ = sources.lineage;
+  dataset.file_list_ = dataset.ListFiles(sources.record_directory);
   return dataset;
 }
 
@@ -267,8 +260,27 @@ int64_t Dataset::train_token_count() const {
   return count;
 }
 
+TokenFileList Dataset::ListFiles(const std::filesystem::path& record_directory) const {
+  const InputRecord record = record_directory.empty()
+                                 ? InputRecord()
+                                 : ReadStoredInputs(record_directory, InputKind::kTokenFiles);
+  for (const TokenFileList& list : ParseTokenFileLists(record)) {
+    bool has_layout = list.data_digest == digest_;
+    for (size_t index = 0; has_layout && index < list.sources.size(); ++index) {
+      has_layout = HasRecordedLayout(GetStream(index).files(), list.sources[index]);
+    }
+    if (has_layout) return list;
+  }
+  TokenFileList list{digest_};
+  for (size_t index = 0; index <= sources_.size(); ++index) {
+    list.sources.push_back(ListSourceFiles(GetStream(index)));
+  }
+  return list;
+}
+
 void Dataset::SaveRecord(const std::filesystem::path& directory) const {
-  RecordTokenizer(tokenizer_, directory, lineage_);
+  UpdateTokenizerRecord(directory, lineage_, &tokenizer_);
+  WriteTokenFileList(directory, file_list_);
   WriteMixtureRecord(directory, digest_, mixture_);
   const std::filesystem::path index_directory = directory / kIndexDirectoryName;
   std::filesystem::create_directory(index_directory);
@@ -288,24 +300,22 @@ std::vector<int32_t> Dataset::ReadTrainingSequences(uint64_t first_sequence_inde
     const SourceRow row = LocateRow(mixture_, settings_.mixture_start, settings_.sequence_length,
                                     first_sequence_index + i);
     const TokenStream& stream = sources_[row.source_index].stream;
-    const uint64_t window_count = CountWindows(stream, settings_);
-    const RandomStream key = {settings_.seed, kWindowOrderPurpose + (row.order_key << 32),
-                              row.row_index / window_count};
-    AppendWindow(stream, PermuteIndex(row.row_index % window_count, window_count, key), settings_,
-                 tokens);
+    AppendWindow(stream,
+                 LocateWindow(row, stream.token_count(), settings_.sequence_length, settings_.seed),
+                 settings_, tokens);
   }
   return tokens;
 }
 
 std::vector<int32_t> Dataset::ReadValidationMicrobatch(Microbatch microbatch) const {
   FARPIPE_CHECK(microbatch.value() >= 0 && validation_.token_count() > 0);
-  const uint64_t window_count = CountWindows(validation_, settings_);
+  const uint64_t window_count = CountWindows(validation_.token_count(), settings_.sequence_length);
   const uint64_t stride = ChooseSpreadingStride(window_count);
   std::vector<int32_t> tokens;
   for (int i = 0; i < settings_.microbatch_size; ++i) {
     const uint64_t row = static_cast<uint64_t>(microbatch.value()) * settings_.microbatch_size + i;
-    AppendWindow(validation_, static_cast<uint64_t>(__uint128_t{row} * stride % window_count),
-                 settings_, tokens);
+    const auto window = static_cast<int64_t>(__uint128_t{row} * stride % window_count);
+    AppendWindow(validation_, window * settings_.sequence_length, settings_, tokens);
   }
   return tokens;
 }

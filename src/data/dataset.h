@@ -11,7 +11,7 @@
 #include "data/data_tokenizer.h"
 #include "data/mixture.h"
 #include "data/progress.h"
-#include "data/token_stream.h"
+#include "data/token_file_list.h"
 
 namespace farpipe {
 
@@ -33,17 +33,37 @@ struct DataSources {
   // and the tokenizer must be the recorded one.
   std::filesystem::path record_directory;
   std::filesystem::path checkpoint_directory;  // Of the run's initial weights, if it has any.
-  bool lacks_checkpoint = false;               // It has some, but this machine does not.
   RunLineage lineage;
   // The run has accepted its data before, and the caller compares the digests.
   bool is_existing_run = false;
 };
+
+// The files of one source, or of the validation data.
+struct SourcePaths {
+  std::string setting_name;
+  std::vector<std::string> patterns;
+  uint64_t weight = 1;
+  std::vector<std::string> paths;
+  bool operator==(const SourcePaths&) const = default;
+};
+
+// The sources with a weight above 0, and then the validation data.
+using FileSelection = std::vector<SourcePaths>;
+
+// Selects the matches of each pattern, in byte order of their paths. Throws Error for a pattern
+// without a match.
+FileSelection MatchDataFiles(const DataSources& sources);
+
+// Whether the output directory or state directory has a commit.
+bool HasCommits(const std::filesystem::path& directory);
 
 // Refuses data for a new run or a new fork. A run of an earlier release may be using that data.
 class NewDataError : public Error {
  public:
   using Error::Error;
 };
+
+Digest ComputeDataDigest(const Mixture& mixture, Digest validation_digest);
 
 // The training and validation tokens of a run. Immutable and thread-safe. A read throws Error if a
 // file has changed since the start.
@@ -59,6 +79,11 @@ class Dataset {
   static Dataset Open(const DataSources& sources, const SamplingSettings& settings,
                       const ProgressCallback& report_progress = ProgressPrinter(false));
 
+  // The same for some of the matches.
+  static Dataset OpenFiles(const DataSources& sources, const FileSelection& selection,
+                           const SamplingSettings& settings,
+                           const ProgressCallback& report_progress = ProgressPrinter(false));
+
   // The same for tokens in memory.
   static Dataset CreateFromTokens(std::vector<int32_t> train_tokens,
                                   std::vector<int32_t> validation_tokens,
@@ -68,14 +93,23 @@ class Dataset {
   // into shards.
   const Digest& digest() const { return digest_; }
   // Returns the digest that this validation data has together with the sources of `mixture`.
-  Digest ComputeDigestWith(const Mixture& mixture) const;
+  Digest ComputeDigestWith(const Mixture& mixture) const {
+    return ComputeDataDigest(mixture, validation_.digest());
+  }
+  // The tokens of the entry `index` of the FileSelection.
+  const TokenStream& GetStream(size_t index) const {
+    return index < sources_.size() ? sources_[index].stream : validation_;
+  }
   const Mixture& mixture() const { return mixture_; }
   const DataTokenizer& tokenizer() const { return tokenizer_; }
   int64_t train_token_count() const;
   int64_t validation_token_count() const { return validation_.token_count(); }
 
-  // Stores the block digests and the tokenizer in the directory of a run that uses this data.
-  // Only for a result of Open.
+  // Empty for tokens in memory.
+  const TokenFileList& file_list() const { return file_list_; }
+
+  // Stores the list of the files, their block digests and the tokenizer in the directory of a run
+  // that uses this data. Reads no token file. Only for data in files.
   void SaveRecord(const std::filesystem::path& directory) const;
 
   // Returns `count` rows of the endless sequence of training rows, which depends only on the
@@ -97,6 +131,9 @@ class Dataset {
   Dataset(std::vector<Source> sources, TokenStream validation, DataTokenizer tokenizer,
           const SamplingSettings& settings);
 
+  // Reuses a list in `record_directory` that has the layout of these files.
+  TokenFileList ListFiles(const std::filesystem::path& record_directory) const;
+
   std::vector<Source> sources_;
   Mixture mixture_;
   TokenStream validation_;
@@ -104,6 +141,7 @@ class Dataset {
   RunLineage lineage_;
   SamplingSettings settings_;
   Digest digest_;
+  TokenFileList file_list_;
 };
 
 }  // namespace farpipe

@@ -36,6 +36,25 @@ SourcePosition GetStartPosition(const Mixture& mixture, const MixtureStart& star
                                : start.sources.at(index);
 }
 
+// Continues the largest of the `known` sources that the source `digest` has grown from.
+std::vector<SourceExtension> ListExtensions(Digest digest, const std::vector<SourcePosition>& known,
+                                            const Mixture& next,
+                                            std::span<const SourceGrowth> growths) {
+  std::vector<SourceExtension> extensions;
+  for (const SourceGrowth& growth : growths) {
+    const auto earlier = std::ranges::find(known, growth.earlier_digest, &SourcePosition::digest);
+    if (growth.digest != digest || earlier == known.end() ||
+        std::ranges::count(next, growth.earlier_digest, &MixtureSource::digest) > 0 ||
+        (!extensions.empty() && extensions.back().size_tokens >= growth.earlier_size_tokens)) {
+      continue;
+    }
+    extensions = earlier->extensions;
+    extensions.push_back({earlier->order_key, earlier->token_count, growth.earlier_size_tokens,
+                          growth.added_ranges});
+  }
+  return extensions;
+}
+
 }  // namespace
 
 SourceRow LocateRow(const Mixture& mixture, const MixtureStart& start, int sequence_length,
@@ -44,13 +63,15 @@ SourceRow LocateRow(const Mixture& mixture, const MixtureStart& start, int seque
   const std::vector<uint64_t> counts = DivideRows(mixture, row_count);
   const size_t index =
       std::ranges::mismatch(counts, DivideRows(mixture, row_count + 1)).in1 - counts.begin();
-  const SourcePosition position = GetStartPosition(mixture, start, index);
+  if (start.sources.empty()) return {index, index, counts[index]};
+  const SourcePosition& position = start.sources.at(index);
   return {index, position.order_key,
-          CountRows(position.token_count, sequence_length) + counts[index]};
+          CountRows(position.token_count, sequence_length) + counts[index], position.extensions};
 }
 
 MixtureStart ContinueMixture(const Mixture& mixture, const MixtureStart& start, int sequence_length,
-                             int64_t data_position, const Mixture& next) {
+                             int64_t data_position, const Mixture& next,
+                             std::span<const SourceGrowth> growths) {
   if (next == mixture) return start;
   std::vector<SourcePosition> known = start.sources;
   known.resize(std::max(known.size(), mixture.size()));
@@ -68,7 +89,8 @@ MixtureStart ContinueMixture(const Mixture& mixture, const MixtureStart& start, 
   for (const MixtureSource& source : next) {
     const auto found = std::ranges::find(known, source.digest, &SourcePosition::digest);
     if (found == known.end()) {
-      result.sources.push_back({source.digest, unused_key++});
+      result.sources.push_back(
+          {source.digest, unused_key++, 0, ListExtensions(source.digest, known, next, growths)});
     } else {
       result.sources.push_back(*found);
       known.erase(found);
@@ -79,7 +101,16 @@ MixtureStart ContinueMixture(const Mixture& mixture, const MixtureStart& start, 
 }
 
 std::string FormatSourcePosition(const SourcePosition& position) {
-  return fmt::format("{}:{}:{}", position.digest.ToHex(), position.order_key, position.token_count);
+  std::string text =
+      fmt::format("{}:{}:{}", position.digest.ToHex(), position.order_key, position.token_count);
+  for (const SourceExtension& extension : position.extensions) {
+    text +=
+        fmt::format("/{}:{}:{}", extension.order_key, extension.token_count, extension.size_tokens);
+    for (const TokenRange& range : extension.added_ranges) {
+      text += fmt::format(",{}:{}", range.start, range.token_count);
+    }
+  }
+  return text;
 }
 
 SourcePosition ParseSourcePosition(const std::string& text) {
@@ -88,6 +119,17 @@ SourcePosition ParseSourcePosition(const std::string& text) {
   SourcePosition position;
   std::getline(stream, digest, ':') >> position.order_key;
   stream.ignore() >> position.token_count;
+  while (stream.peek() == '/') {
+    SourceExtension& extension = position.extensions.emplace_back();
+    stream.ignore() >> extension.order_key;
+    stream.ignore() >> extension.token_count;
+    stream.ignore() >> extension.size_tokens;
+    while (stream.peek() == ',') {
+      TokenRange& range = extension.added_ranges.emplace_back();
+      stream.ignore() >> range.start;
+      stream.ignore() >> range.token_count;
+    }
+  }
   position.digest = Digest::ParseHex(digest);
   if (FormatSourcePosition(position) != text) {
     throw Error("expected the position of a source, DIGEST:KEY:TOKENS, but found \"{}\"", text);

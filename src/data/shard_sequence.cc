@@ -3,16 +3,13 @@
 #include <algorithm>
 
 #include "base/descriptor_limit.h"
-#include "data/data_pattern.h"
 
 namespace farpipe {
 
-ShardSequence::ShardSequence(const std::vector<std::string>& patterns) {
+ShardSequence::ShardSequence(const std::vector<std::string>& paths) {
   RaiseDescriptorLimit();  // Every shard stays open.
-  for (const std::string& pattern : patterns) {
-    for (const std::string& path : ExpandPattern(pattern)) {
-      offsets_.push_back(offsets_.back() + shards_.emplace_back(OpenShard(path)).token_count);
-    }
+  for (const std::string& path : paths) {
+    offsets_.push_back(offsets_.back() + shards_.emplace_back(OpenShard(path)).token_count);
   }
 }
 

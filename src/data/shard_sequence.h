@@ -13,9 +13,8 @@ namespace farpipe {
 // The concatenation of shards, addressed by token position. Immutable and thread-safe.
 class ShardSequence {
  public:
-  // Opens the matches of each glob pattern in byte order of their paths. Throws Error if a pattern
-  // matches no file.
-  explicit ShardSequence(const std::vector<std::string>& patterns);
+  // Throws Error as OpenShard does.
+  explicit ShardSequence(const std::vector<std::string>& paths);
 
   const std::vector<Shard>& shards() const { return shards_; }
   int64_t token_count() const { return offsets_.back(); }

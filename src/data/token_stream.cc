@@ -105,6 +105,22 @@ void TokenStream::ReadTokens(int64_t position, std::span<int32_t> output) const 
   }
 }
 
+Digest TokenStream::ComputeRangeDigest(int64_t start, int64_t end) const {
+  std::vector<Digest> digests;
+  while (start < end) {
+    const int64_t size = std::min(end - start, kBlockTokens - start % kBlockTokens);
+    if (size == kBlockTokens) {
+      digests.push_back(block_digests_[start / kBlockTokens]);
+    } else {
+      std::vector<int32_t> tokens(size);
+      ReadTokens(start, tokens);
+      digests.push_back(ComputeVectorDigest(tokens));
+    }
+    start += size;
+  }
+  return ComputeVectorDigest(digests);
+}
+
 void TokenStream::ScanBlocks(int vocab_size, const ProgressCallback& report_progress) {
   FARPIPE_CHECK(files_.has_value());
   const ShardSequence& files = *files_;

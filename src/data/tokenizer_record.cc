@@ -1,13 +1,14 @@
 #include "data/tokenizer_record.h"
 
-#include <nlohmann/json.hpp>
+#include <algorithm>
+#include <functional>
 #include <utility>
 
-#include "base/permissions.h"
 #include "base/serialize.h"
 #include "base/text_file.h"
 #include "data/added_tokens.h"
 #include "data/read_only_file.h"
+#include "data/tokenizer_directory.h"
 #include "data/tokenizer_merge.h"
 
 namespace farpipe {
@@ -15,158 +16,247 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr const char* kDirectoryName = "tokenizer";
-// For shards that name a tokenizer whose file is not beside them.
-constexpr const char* kIdentityFileName = "identity.json";
-// The whole record after its digest, which one rename replaces. The other files are a second copy,
-// in the form of a corpus, and the only one up to release 0.3.0.
-constexpr const char* kRecordFileName = "record";
-constexpr size_t kChecksumSize = 32;
+using Coverage = TokenizerCoverage;
 
-TokenizerIdentity ReadIdentity(const fs::path& path) try {
-  const auto identity = nlohmann::json::parse(ReadTextFile(path));
-  return {Digest::ParseHex(identity.at("digest").get<std::string>()), identity.at("vocab_size"),
-          identity.at("end_token_id")};
-} catch (const nlohmann::json::exception& error) {
-  throw Error("{} is malformed: {:.200}", path.string(), error.what());
+// Marks that the references supersede tokenizer/.
+constexpr const char* kConvertedFileName = "converted";
+// Until then, this owner stands for every run that an earlier release's record does not name.
+constexpr Digest kAnyRunKey{UINT64_MAX, UINT64_MAX};
+
+// The bits of InputReference::rank. They are stored.
+enum RankBit : uint8_t {
+  kVerifiedBit = 1,
+  kSettingsBit = 2,
+  kTemplateBit = 4,
+  kPartialBit = 8,
+  kWholeBit = 16,
+  kFileBit = 32,
+};
+
+int ComputeRank(const DataTokenizer& tokenizer, Coverage coverage) {
+  int rank = coverage == Coverage::kComplete ? kVerifiedBit : 0;
+  if (coverage == Coverage::kPartial) rank |= kPartialBit;
+  if (coverage >= Coverage::kUnverified) rank |= kWholeBit;
+  if (!tokenizer.file) return rank;
+  if (HasTokenizerSettings(tokenizer.file->source_files)) rank |= kSettingsBit;
+  if (!ReadChatTemplates(*tokenizer.file).empty()) rank |= kTemplateBit;
+  return rank | kFileBit;
 }
 
-// Both return an empty result if their copy is missing, or is known to be damaged.
-DataTokenizer ReadVerifiedCopy(const fs::path& directory) try {
-  const std::string text = ReadTextFile(directory / kRecordFileName);
-  if (text.size() < kChecksumSize) return {};
-  const ByteSpan payload = AsBytes(text).subspan(kChecksumSize);
-  if (!text.starts_with(ComputeDigest(payload).ToHex())) return {};
-  auto tokenizer = Deserialize<DataTokenizer>(payload, "record of the tokenizer");
-  if (tokenizer.file) tokenizer.file->name = directory / tokenizer.file->name;
-  for (TokenizerVersion& version : tokenizer.earlier_versions) {
-    version.file.name = directory / version.file.name;
-  }
-  return tokenizer;
-} catch (const Error&) {
-  return {};
+Coverage GetCoverage(int rank) {
+  if ((rank & kWholeBit) == 0)
+    return (rank & kPartialBit) != 0 ? Coverage::kPartial : Coverage::kStale;
+  return (rank & kVerifiedBit) != 0 ? Coverage::kComplete : Coverage::kUnverified;
 }
 
-DataTokenizer ReadPlainCopy(const fs::path& directory) try {
-  if (const auto path = FindTokenizerFile(directory)) {
-    const TokenizerFile file = ReadStoredTokenizerFile(*path);
-    ReadChatTemplates(file);  // Throws if the settings are malformed.
-    return {.file = file};
-  }
-  return {.identity = ReadIdentity(directory / kIdentityFileName)};
-} catch (const Error&) {
-  return {};
-}
-
-Bytes SerializeRecord(DataTokenizer tokenizer) {
+// The result does not depend on where the files are.
+std::string EncodeTokenizer(DataTokenizer tokenizer) {
   if (auto& file = tokenizer.file) {
     file->name = file->IsJson() ? kTokenizerJsonFileName : kSentencePieceFileName;
-    for (TokenizerVersion& version : tokenizer.earlier_versions) version.file.name = file->name;
     tokenizer.identity.reset();
   }
-  return Serialize(tokenizer);
+  return std::string(AsText(Serialize(tokenizer)));
 }
 
-void WritePlainCopy(const DataTokenizer& tokenizer, const fs::path& directory) {
-  for (const char* name : {kSentencePieceFileName, kTokenizerJsonFileName, kTokenizerConfigFileName,
-                           kDocumentTokensFileName, kTokenizerSourceDirectoryName}) {
-    fs::remove_all(directory / name);
-  }
-  if (tokenizer.file) {
-    WriteTokenizerFile(*tokenizer.file, directory);
-  } else if (const auto& identity = tokenizer.identity) {
-    const nlohmann::json values = {{"digest", identity->digest.ToHex()},
-                                   {"vocab_size", identity->vocab_size},
-                                   {"end_token_id", identity->end_of_document_id}};
-    WriteTextFile(directory / kIdentityFileName, values.dump() + "\n");
-  }
+void AddTokenizer(const DataTokenizer& tokenizer, Digest run_key, Coverage coverage,
+                  InputRecord& record) {
+  record.AddObject(InputKind::kTokenizer, run_key, ComputeRank(tokenizer, coverage),
+                   EncodeTokenizer(tokenizer));
 }
 
-// `record` must have a file.
-void MergeRunSettings(const TokenizerFile& corpus, const RunLineage& lineage,
-                      DataTokenizer& record) {
-  TokenizerFile& current = record.file.value();
-  if (record.run_keys.empty()) {  // The plain copy names no runs.
-    record.run_keys = {lineage.earlier_keys.begin(), lineage.earlier_keys.end()};
-    if (record.run_keys.empty()) record.run_keys = {lineage.key};
+RunTokenizer DecodeTokenizer(const InputRecord& record, const InputReference& reference) {
+  RunTokenizer run{.coverage = GetCoverage(reference.rank), .reference = reference};
+  if (const auto object = record.objects.find(reference.digest); object != record.objects.end()) {
+    run.tokenizer = Deserialize<DataTokenizer>(AsBytes(object->second), "recorded tokenizer");
+    run.is_intact = true;
   }
-  if (record.run_keys.contains(lineage.key)) return MergeCorpusSettings(corpus, current);
-  if (record.FindRunFile(lineage.key) != nullptr) return;  // An earlier run is being replayed.
-  const TokenizerFile* parent = record.FindRunFile(lineage.parent_key);
-  TokenizerFile merged = parent != nullptr ? *parent : current;
-  MergeCorpusSettings(corpus, merged);
-  if (Serialize(merged) != Serialize(current)) {
-    record.earlier_versions.push_back(
-        {std::exchange(current, std::move(merged)), std::exchange(record.run_keys, {})});
-  }
-  record.run_keys.insert(lineage.key);
+  return run;
 }
 
-// Returns what the record in `directory` holds once it includes `tokenizer`.
-DataTokenizer MergeWithRecord(const DataTokenizer& tokenizer, const fs::path& directory,
-                              const RunLineage& lineage) {
-  DataTokenizer record = ReadVerifiedCopy(directory);
-  if (!record.FindDigest()) {
-    record = ReadPlainCopy(directory);
-    // The headers of the run's shards prove the unverified copy wrong.
-    if (tokenizer.identity && record.DiffersFrom(tokenizer)) {
-      if (!record.file || !tokenizer.file) return tokenizer;
-      record.file->name = tokenizer.file->name;
-      record.file->content = tokenizer.file->content;
+// Returns the greatest reference that `is_eligible`.
+RunTokenizer FindBestTokenizer(const InputRecord& record,
+                               const std::function<bool(const InputReference&)>& is_eligible) {
+  const InputReference* best = nullptr;
+  for (const InputReference& reference : record.references) {
+    if (reference.kind == InputKind::kTokenizer && is_eligible(reference) &&
+        (best == nullptr ||
+         std::tie(reference.rank, reference.digest) > std::tie(best->rank, best->digest))) {
+      best = &reference;
     }
   }
-  if (record.DiffersFrom(tokenizer)) return record;
-  if (!record.file) return tokenizer;
-  if (tokenizer.file) MergeRunSettings(*tokenizer.file, lineage, record);
-  return record;
+  return best != nullptr ? DecodeTokenizer(record, *best) : RunTokenizer();
+}
+
+bool IsConverted(const fs::path& directory) {
+  std::error_code ignored;
+  return fs::exists(GetInputDirectory(directory) / kConvertedFileName, ignored);
+}
+
+void AddLegacyTokenizers(const fs::path& directory, InputRecord& record) {
+  const LegacyTokenizerRecord legacy = ReadLegacyTokenizerRecord(directory);
+  const DataTokenizer latest{legacy.identity, legacy.file};
+  if (!latest.FindDigest()) {
+    if (const DataTokenizer plain = ReadPlainTokenizerCopy(directory); plain.FindDigest()) {
+      AddTokenizer(plain, kAnyRunKey, Coverage::kUnverified, record);
+    }
+    return;
+  }
+  const Coverage coverage = legacy.is_partial ? Coverage::kPartial : Coverage::kComplete;
+  for (const auto& [file, run_keys] : legacy.earlier_versions) {
+    for (const Digest key : run_keys) AddTokenizer({.file = file}, key, coverage, record);
+  }
+  for (const Digest key : legacy.run_keys) AddTokenizer(latest, key, coverage, record);
+  AddTokenizer(latest, kAnyRunKey,
+               legacy.run_keys.empty() ? Coverage::kUnverified : Coverage::kStale, record);
+}
+
+// Gives each run of `lineage` that has no reference the one of kAnyRunKey, and removes that.
+void AssignLegacyTokenizer(const RunLineage& lineage, InputRecord& record) {
+  std::vector<Digest> keys = lineage.earlier_keys;
+  keys.push_back(lineage.key);
+  for (const Digest key : keys) {
+    if (std::optional<InputReference> reference = FindRunTokenizer(record, key).reference) {
+      reference->owner = key;
+      record.references.insert(*reference);
+    }
+  }
+  std::erase_if(record.references,
+                [](const InputReference& reference) { return reference.owner == kAnyRunKey; });
+}
+
+// Returns `base` with the settings of `data`.
+DataTokenizer MergeDataSettings(const RunTokenizer& base, const DataTokenizer& data) {
+  DataTokenizer merged = base.tokenizer;
+  // The headers of the run's shards prove a copy without a checksum wrong.
+  if (base.coverage == Coverage::kUnverified && data.identity && merged.DiffersFrom(data)) {
+    if (!merged.file || !data.file) return data;
+    merged.file->name = data.file->name;
+    merged.file->content = data.file->content;
+  }
+  if (merged.DiffersFrom(data)) return merged;
+  if (!merged.file) return data.FindDigest() ? data : merged;
+  if (data.file) MergeCorpusSettings(*data.file, *merged.file);
+  return merged;
+}
+
+void AddRunTokenizer(const DataTokenizer& data, const RunLineage& lineage, InputRecord& record) {
+  const auto is_whole = [](const RunTokenizer& run) {
+    return run.is_intact && run.coverage >= Coverage::kUnverified;
+  };
+  const bool is_fork = !lineage.earlier_keys.empty();
+  const RunTokenizer own = FindRunTokenizer(record, lineage.key);
+  RunTokenizer base;
+  if (is_whole(own)) {
+    base = own;
+  } else if (is_fork) {
+    base = FindRunTokenizer(record, lineage.parent_key);
+  }
+  const DataTokenizer merged = MergeDataSettings(base, data);
+  const Coverage coverage = is_whole(base) || (!is_fork && !lineage.lacks_checkpoint)
+                                ? Coverage::kComplete
+                                : Coverage::kPartial;
+  if (!own.reference || ComputeRank(merged, coverage) > own.reference->rank) {
+    AddTokenizer(merged, lineage.key, coverage, record);
+  }
+  RestoreTokenizerObject(merged, record);
+}
+
+// The plain copy says which of the runs is the current one.
+RunTokenizer ReadCurrentTokenizer(const fs::path& directory) {
+  const InputRecord record = ReadTokenizerRecord(directory);
+  const Digest digest = ComputeDigest(AsBytes(EncodeTokenizer(ReadPlainTokenizerCopy(directory))));
+  RunTokenizer run = FindBestTokenizer(
+      record, [&](const InputReference& reference) { return reference.digest == digest; });
+  if (!run.tokenizer.FindDigest()) run = FindAnyTokenizer(record);
+  if (auto& file = run.tokenizer.file) file->name = GetPlainCopyDirectory(directory) / file->name;
+  return run;
 }
 
 }  // namespace
 
-DataTokenizer ReadRecordedTokenizer(const fs::path& run_directory) {
-  for (const auto read_copy : {ReadVerifiedCopy, ReadPlainCopy}) {
-    DataTokenizer tokenizer = read_copy(run_directory / kDirectoryName);
-    if (tokenizer.FindDigest()) return tokenizer;
+InputRecord ReadTokenizerRecord(const fs::path& directory) {
+  InputRecord record = ReadStoredInputs(directory, InputKind::kTokenizer);
+  if (!IsConverted(directory)) AddLegacyTokenizers(directory, record);
+  if (std::ranges::any_of(record.references, [&](const InputReference& reference) {
+        return !record.objects.contains(reference.digest);
+      })) {
+    RestoreTokenizerObject(ReadPlainTokenizerCopy(directory), record);
   }
-  std::error_code ignored;
-  const fs::path group = fs::canonical(run_directory, ignored).parent_path();
-  if (group.filename() != "parents" && group.filename() != "pinned") return {};
-  // The record of `train` is beside its state directory.
-  const fs::path owner = group.parent_path();
-  return ReadRecordedTokenizer(fs::exists(owner / kDirectoryName, ignored) ? owner
-                                                                           : owner.parent_path());
+  return record;
 }
 
-void RecordTokenizer(const DataTokenizer& tokenizer, const fs::path& run_directory,
-                     const RunLineage& lineage) {
-  const fs::path directory = run_directory / kDirectoryName;
-  if (!tokenizer.FindDigest()) return;
-  const DataTokenizer record = MergeWithRecord(tokenizer, directory, lineage);
-  const Bytes payload = SerializeRecord(record);
-  const DataTokenizer plain_copy = ReadPlainCopy(directory);
-  const bool has_plain_copy =
-      record.file ? SerializeRecord(plain_copy) == SerializeRecord({.file = record.file})
-                  : plain_copy.FindDigest() == record.FindDigest();
-  if (has_plain_copy && SerializeRecord(ReadVerifiedCopy(directory)) == payload) return;
-  fs::create_directory(directory);
-  DenyOtherUsers(directory);  // A trained vocabulary holds words of the data.
-  WriteTextFile(directory / kRecordFileName,
-                ComputeDigest(payload).ToHex().append(AsText(payload)));
-  ReadOnlyFile(directory).SyncContent();
-  if (!has_plain_copy) WritePlainCopy(record, directory);
-  ReadOnlyFile(directory).SyncContent();
-  ReadOnlyFile(run_directory).SyncContent();
+InputRecord ReadInputRecord(const fs::path& directory) {
+  InputRecord record = ReadTokenizerRecord(directory);
+  record.MergeRecord(ReadStoredInputs(directory, InputKind::kTokenFiles));
+  return record;
+}
+
+RunTokenizer FindRunTokenizer(const InputRecord& record, Digest run_key) {
+  const auto find_owned = [&](Digest key) {
+    return FindBestTokenizer(
+        record, [&](const InputReference& reference) { return reference.owner == key; });
+  };
+  RunTokenizer run = find_owned(run_key);
+  return run.reference ? run : find_owned(kAnyRunKey);
+}
+
+RunTokenizer FindAnyTokenizer(const InputRecord& record) {
+  const std::string empty_object = EncodeTokenizer({});
+  return FindBestTokenizer(record, [&](const InputReference& reference) {
+    const auto object = record.objects.find(reference.digest);
+    return object != record.objects.end() && object->second != empty_object;
+  });
+}
+
+void CompleteFromLegacyRecord(const InputRecord& record, TokenizerFile& file) {
+  std::optional<TokenizerFile> earlier = FindRunTokenizer(record, kAnyRunKey).tokenizer.file;
+  if (!earlier) return;
+  MergeCorpusSettings(file, *earlier);
+  file = std::move(*earlier);
+}
+
+void RestoreTokenizerObject(const DataTokenizer& tokenizer, InputRecord& record) {
+  std::string content = EncodeTokenizer(tokenizer);
+  const Digest digest = ComputeDigest(AsBytes(content));
+  if (std::ranges::count(record.references, digest, &InputReference::digest) > 0) {
+    record.objects.try_emplace(digest, std::move(content));
+  }
+}
+
+DataTokenizer ReadRecordedTokenizer(const fs::path& directory) {
+  return ReadCurrentTokenizer(directory).tokenizer;
+}
+
+void UpdateTokenizerRecord(const fs::path& directory, const RunLineage& lineage,
+                           const DataTokenizer* data_tokenizer) try {
+  InputRecord record = ReadTokenizerRecord(directory);
+  AssignLegacyTokenizer(lineage, record);
+  if (data_tokenizer != nullptr) AddRunTokenizer(*data_tokenizer, lineage, record);
+  WriteInputRecord(directory, record);
+  if (!IsConverted(directory)) {
+    AppendTextFile(GetInputDirectory(directory) / kConvertedFileName, "");
+    ReadOnlyFile(GetInputDirectory(directory)).SyncContent();
+  }
+  const DataTokenizer current = FindRunTokenizer(record, lineage.key).tokenizer;
+  const DataTokenizer plain = ReadPlainTokenizerCopy(directory);
+  const bool has_plain_copy = current.file ? EncodeTokenizer(plain) == EncodeTokenizer(current)
+                                           : plain.FindDigest() == current.FindDigest();
+  if (current.FindDigest() && !has_plain_copy) WritePlainTokenizerCopy(current, directory);
+} catch (const fs::filesystem_error& error) {
+  throw Error("cannot record the tokenizer: {}", error.what());
 }
 
 bool ContradictsRecord(const fs::path& run_directory, const DataTokenizer& tokenizer) {
-  return tokenizer.DiffersFrom(tokenizer.identity ? ReadVerifiedCopy(run_directory / kDirectoryName)
-                                                  : ReadRecordedTokenizer(run_directory));
+  const RunTokenizer recorded = ReadCurrentTokenizer(run_directory);
+  return tokenizer.DiffersFrom(recorded.tokenizer) &&
+         (!tokenizer.identity || recorded.coverage != Coverage::kUnverified);
 }
 
 void ResolveRunTokenizer(const fs::path& run_directory, const fs::path& checkpoint_directory,
                          DataTokenizer& tokenizer) {
-  const DataTokenizer recorded =
-      run_directory.empty() ? DataTokenizer() : ReadRecordedTokenizer(run_directory);
+  const RunTokenizer current =
+      run_directory.empty() ? RunTokenizer() : ReadCurrentTokenizer(run_directory);
+  const DataTokenizer& recorded = current.tokenizer;
   if (recorded.DiffersFrom(tokenizer)) {
     throw Error(
         "data.train belongs to another tokenizer than the run in {}; prepare it with {}, or start "
@@ -190,7 +280,7 @@ void ResolveRunTokenizer(const fs::path& run_directory, const fs::path& checkpoi
           {directory / kTokenizerSourceDirectoryName / source->first, source->second});
     }
   }
-  if (!recorded.file && !checkpoint_directory.empty()) {
+  if ((!recorded.file || current.coverage == Coverage::kPartial) && !checkpoint_directory.empty()) {
     AdoptCheckpointTokenizer(checkpoint_directory, tokenizer);
   }
 }

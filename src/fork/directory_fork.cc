@@ -67,7 +67,8 @@ ForkResult ForkDirectory(const ForkRequest& request) {
   const Step last_step = std::max(commits.last_step(), history.back().fork_step);
   const RunCommit& commit = SelectForkCommit(request, history, commits, last_step);
   ForkResult result;
-  ForkPlan(request, history, commit).AppendFork(commit, last_step, result);
+  const ForkPlan plan(request, history, commit);
+  plan.AppendFork(commit, last_step, result);
   if (!result.is_repeated) CheckForkData(result.history, output_directory);
   if (!result.is_repeated && request.step) {
     PinInventory inventory;
@@ -76,6 +77,7 @@ ForkResult ForkDirectory(const ForkRequest& request) {
     result.expiring_steps = DescribeExpiringSteps(inventory, result.history);
   }
   if (request.is_dry_run) return result;
+  if (!plan.file_list().sources.empty()) WriteTokenFileList(output_directory, plan.file_list());
   directories.push_back(output_directory);
   for (const fs::path& directory : directories) {
     try {

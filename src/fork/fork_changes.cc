@@ -10,8 +10,23 @@
 namespace farpipe {
 namespace {
 
+namespace fs = std::filesystem;
+
 constexpr const char* kValidationCountName = "training.validation_microbatches";
 constexpr const char* kInt8VersionName = "training.int8_version";
+
+// Returns `config` as a run that is no fork, with the definition of `run`.
+Config CreateDataConfig(Config config, const RunRecord& run) {
+  const RunDefinition current = ParseDefinition(run.definition);
+  ResolveDefinition(config, &current);
+  config.history.clear();
+  return config;
+}
+
+DataIdentity GetDataIdentity(const RunInputs& inputs) {
+  return {inputs.dataset->digest(), inputs.dataset->mixture(), inputs.dataset->tokenizer(),
+          inputs.dataset->file_list(), inputs.file_mismatch};
+}
 
 class ChangeSelector {
  public:
@@ -83,10 +98,33 @@ class ChangeSelector {
     return FindRunData(history_, changes_.base_index, request_.record_directory);
   }
 
-  DataIdentity Identify(const DataConfig& data) const try {
+  RunInputs OpenRecordedFiles(const Config& config) const {
+    return OpenWorkerInputs(config, request_.record_directory, /*is_existing_run=*/false,
+                            {.file_lists = request_.file_lists, .logs_notes = false});
+  }
+
+  // Opens every file that the patterns match now.
+  DataIdentity IdentifyAllFiles(const Config& config) const {
+    const fs::path& directory = request_.record_directory;
+    const RunInputs inputs = OpenNewRunInputs(config, directory);
+    DataIdentity data = GetDataIdentity(inputs);
+    std::vector<TokenFileList> lists = request_.file_lists;
+    if (!directory.empty()) {
+      lists = ParseTokenFileLists(ReadStoredInputs(directory, InputKind::kTokenFiles));
+      // An earlier release recorded no list, so its files are sought among the matches.
+      if (lists.empty() && !HasData(history_.at(changes_.base_index), data.digest)) {
+        lists.push_back(OpenRecordedFiles(config).dataset->file_list());
+      }
+    }
+    data.growths = ListGrownSources(lists, data.file_list);
+    return data;
+  }
+
+  DataIdentity Identify(const DataConfig& data, bool adds_files) const try {
     Config config = changes_.config;
     config.data = data;
-    return IdentifyData(config, {history_.at(changes_.base_index)}, request_.record_directory);
+    config = CreateDataConfig(config, history_.at(changes_.base_index));
+    return adds_files ? IdentifyAllFiles(config) : GetDataIdentity(OpenRecordedFiles(config));
   } catch (const Error&) {
     // The workers check the paths of an earlier fork, which this machine need not have.
     const auto run =
@@ -101,7 +139,7 @@ class ChangeSelector {
     const auto is_current = [&](const RunRecord& run) { return HasSameData(run, history_.back()); };
     if (data.train.empty() || std::ranges::all_of(history_, is_current)) return data;
     try {
-      const Digest digest = Identify(data).digest;
+      const Digest digest = Identify(data, /*adds_files=*/false).digest;
       if (!IsReplaced([&](const RunRecord& run) { return HasData(run, digest); })) return data;
     } catch (const Error&) {
       return data;  // SelectData reports it, unless --set replaces the path.
@@ -134,7 +172,7 @@ class ChangeSelector {
     const RunRecord& current = history_.back();
     changes_.config.data = SelectNamedData();
     if (!changes_.config.data.train.empty()) {
-      changes_.data = Identify(changes_.config.data);
+      changes_.data = Identify(changes_.config.data, /*adds_files=*/true);
       changes_.data_overrides = HasData(current, changes_.data.digest)
                                     ? current.data_overrides
                                     : ListDataSettings(changes_.config);
@@ -157,11 +195,9 @@ class ChangeSelector {
 
 DataIdentity IdentifyData(Config config, const RunHistory& history,
                           const std::filesystem::path& record_directory) {
-  const RunDefinition current = ParseDefinition(history.back().definition);
-  ResolveDefinition(config, &current);
-  config.history.clear();
-  const RunInputs inputs = OpenRunInputs(config, record_directory);
-  return {inputs.dataset->digest(), inputs.dataset->mixture(), inputs.dataset->tokenizer()};
+  return GetDataIdentity(OpenWorkerInputs(CreateDataConfig(std::move(config), history.back()),
+                                          record_directory, /*is_existing_run=*/false,
+                                          {.logs_notes = false}));
 }
 
 void CheckForkTokenizer(const RunHistory& history, const DataTokenizer& tokenizer,

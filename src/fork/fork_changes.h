@@ -10,6 +10,7 @@
 
 #include "config/config.h"
 #include "data/data_tokenizer.h"
+#include "data/token_file_list.h"
 #include "fork/command_check.h"
 
 namespace farpipe {
@@ -22,6 +23,7 @@ struct ForkRequest {
   std::optional<Step> step;                // Empty for the last commit.
   std::string run;                         // The value of --run, or empty.
   std::filesystem::path record_directory;  // That of OpenRunInputs. Empty for an address.
+  std::vector<TokenFileList> file_lists;   // Those that an address's workers have recorded.
   bool is_forced = false;
   bool is_dry_run = false;
 };
@@ -29,11 +31,14 @@ struct ForkRequest {
 struct DataIdentity {
   Digest digest;
   Mixture mixture;
-  DataTokenizer tokenizer;  // Empty if it is unknown.
+  DataTokenizer tokenizer;    // Empty if it is unknown.
+  TokenFileList file_list;    // Empty if the files were not opened.
+  std::string file_mismatch;  // See SelectedData.
+  std::vector<SourceGrowth> growths;
 };
 
 // Reads the data that `config`, a result of ReadConfig, names for a fork of `history`.
-// `record_directory` is that of OpenRunInputs.
+// `record_directory` is that of OpenRunInputs, so files that no run has recorded may be ignored.
 DataIdentity IdentifyData(Config config, const RunHistory& history,
                           const std::filesystem::path& record_directory);
 

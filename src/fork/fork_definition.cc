@@ -91,7 +91,7 @@ void SetMixtureStart(const RunDefinition& parent, const RunRecord& parent_record
       throw Error("step {} precedes a change of the data; give data.train again", fork.step);
     }
     start = ContinueMixture(parent_record.mixture, start, parent.training.sequence_length,
-                            fork.data_position, data.mixture);
+                            fork.data_position, data.mixture, data.growths);
   }
   fork.mixture_position = start.data_position;
   std::ranges::transform(start.sources, std::back_inserter(fork.source_positions),

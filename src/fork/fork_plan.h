@@ -36,6 +36,7 @@ class ForkPlan {
   // setting that the abandoned forks changed, or if the fork would repeat a rollback.
   void AppendFork(const RunCommit& commit, Step last_step, ForkResult& result) const;
 
+  const TokenFileList& file_list() const { return changes_.data.file_list; }
   const DataTokenizer& tokenizer() const { return changes_.data.tokenizer; }
 
  private:

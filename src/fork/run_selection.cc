@@ -75,9 +75,11 @@ Config CreateReplayConfig(Config config, int run_index) {
 }
 
 std::optional<Digest> ReadCommandData(const Config& config, const RunHistory& history,
-                                      const fs::path& directory) try {
+                                      const fs::path& directory, std::string* file_mismatch) try {
   if (history.empty()) return std::nullopt;
-  return IdentifyData({.data = config.data}, history, directory).digest;
+  const DataIdentity data = IdentifyData({.data = config.data}, history, directory);
+  if (file_mismatch != nullptr) *file_mismatch = data.file_mismatch;
+  return data.digest;
 } catch (const Error&) {
   return std::nullopt;
 }
@@ -103,9 +105,13 @@ Config SelectRun(const Config& config, const fs::path& output_directory, bool is
   CheckClusterCanResume(config.cluster, output_directory);
   RunHistory history = ReadOutputHistory(output_directory);
   RepairLegacyDefinition(output_directory, config.data, history);
-  const CommandCheck check =
-      CheckCommand(config, ReadCommandData(config, history, output_directory), history);
-  if (!check.IsAccepted()) throw Error("{}", DescribeRefusal(check, history, {output_directory}));
+  std::string file_mismatch;
+  const CommandCheck check = CheckCommand(
+      config, ReadCommandData(config, history, output_directory, &file_mismatch), history);
+  if (!check.IsAccepted()) {
+    throw Error("{}{}{}", file_mismatch, file_mismatch.empty() ? "" : ". Unless it is restored, ",
+                DescribeRefusal(check, history, {output_directory}));
+  }
   Config stored = CompleteForStoredRun(config, history);
   CheckArithmeticIsCurrent(stored.definition, output_directory);
   for (const std::string& note : check.notes) LogToStderr("farpipe: note: {}", note);

@@ -22,8 +22,10 @@ Config CreateReplayConfig(Config config, int run_index);
 
 // Returns the `data_digest` of CheckCommand, or nothing if the data of `config` cannot be read: a
 // fork may have made it unnecessary. `directory` is the record directory of OpenRunInputs.
+// `file_mismatch` may receive that of DataIdentity.
 std::optional<Digest> ReadCommandData(const Config& config, const RunHistory& history,
-                                      const std::filesystem::path& directory);
+                                      const std::filesystem::path& directory,
+                                      std::string* file_mismatch = nullptr);
 
 // Returns the longest history in an output directory and its state directories. A fork is committed
 // once any of them has it.

@@ -30,6 +30,15 @@ void PrintWarning(const CheckpointSource& source, const Error& error) {
   fmt::print(stderr, "farpipe: warning: {}: {}\n", source.name, error.what());
 }
 
+// The directory of one run has the inputs of its history. Those of `train` are beside its state.
+std::filesystem::path FindInputOwner(const std::filesystem::path& directory) {
+  const std::filesystem::path owner =
+      weakly_canonical(FindOwnerDirectory(directory).value_or(directory));
+  const bool is_trainer_state = owner.filename() == kTrainerStateDirectoryName &&
+                                exists(owner.parent_path() / kResolvedConfigName);
+  return is_trainer_state ? owner.parent_path() : owner;
+}
+
 // What the sources hold together.
 class Catalog {
  public:
@@ -145,7 +154,7 @@ std::vector<CheckpointSource> ListDirectorySources(const std::filesystem::path& 
     sources.push_back(
         {candidate,
          [reader](const CheckpointQuery& query) { return AnswerCheckpointQuery(reader, query); },
-         [candidate] { return ReadRecordedTokenizer(candidate); }});
+         [candidate] { return ReadInputRecord(FindInputOwner(candidate)); }});
   }
   if (sources.empty()) {
     throw Error(
@@ -169,23 +178,9 @@ std::vector<CheckpointSource> ListWorkerSources(const std::string& target,
     const WorkerRoute& route = entry.second;
     sources.push_back({"worker " + route.name,
                        std::bind_front(&RetentionLease::QueryCheckpoints, lease, route),
-                       [locator, route] { return locator->client().FetchTokenizer(route); }});
+                       [locator, route] { return locator->client().FetchInputs(route); }});
   }
   return sources;
-}
-
-DataTokenizer FindRecordedTokenizer(const std::vector<CheckpointSource>& sources) {
-  DataTokenizer tokenizer;
-  for (const CheckpointSource& source : sources) {
-    try {
-      DataTokenizer recorded = source.read_tokenizer();
-      if (recorded.file) return recorded;
-      if (recorded.identity) tokenizer = std::move(recorded);
-    } catch (const Error& error) {
-      PrintWarning(source, error);
-    }
-  }
-  return tokenizer;
 }
 
 CommittedStep LoadCommittedStep(const std::vector<CheckpointSource>& sources,

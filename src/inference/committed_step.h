@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "config/run_definition.h"
-#include "data/data_tokenizer.h"
+#include "data/input_record.h"
 #include "store/checkpoint_query.h"
 
 namespace farpipe {
@@ -16,8 +16,8 @@ struct CheckpointSource {
   std::string name;  // For messages.
   // Has the result of AnswerCheckpointQuery. Thread-safe.
   std::function<SharedBytes(const CheckpointQuery&)> send_query;
-  // Has the result of ReadRecordedTokenizer. Thread-safe.
-  std::function<DataTokenizer()> read_tokenizer;
+  // Has the result of ReadInputRecord. Thread-safe.
+  std::function<InputRecord()> read_inputs;
 };
 
 // Every stage's state after one committed step, verified against the commit record.
@@ -42,8 +42,5 @@ std::vector<CheckpointSource> ListWorkerSources(const std::string& target,
 // Error, listing the available steps.
 CommittedStep LoadCommittedStep(const std::vector<CheckpointSource>& sources,
                                 std::optional<Step> step, const std::string& run_selector = "");
-
-// Returns the first record of the run's tokenizer in `sources` that has its file, or else any.
-DataTokenizer FindRecordedTokenizer(const std::vector<CheckpointSource>& sources);
 
 }  // namespace farpipe

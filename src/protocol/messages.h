@@ -65,8 +65,7 @@ using Message =
                  StageSummary, StatusRequest, StatusReply, ChunkBacklog, WorkerInfoRequest, Delta,
                  DeltaRefusal, LinkCredit, JoinRequest, Referral, Bundle, StageTimes, StageShares,
                  HostingAssignment, PinUpdate, StopRequest, NetworkProbe, RunSummary, RelayedQuery,
-                 SharedFileRequest, SharedFilePart, RosterRequest, RosterUpdate,
-                 StoredStagesRequest, StoredStagesReply>;
+                 RosterRequest, RosterUpdate, StoredStagesRequest, StoredStagesReply>;
 
 template <typename... Types>
 bool HoldsAnyOf(const Message& message) {

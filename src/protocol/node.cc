@@ -79,7 +79,7 @@ struct Node::Implementation {
   PolicyAdopter policy_adopter{context, overlay, disk, ledger};
   StopSaver stop_saver{context, overlay, ledger};
   StageInboxes inboxes = StageInboxes(context.GetStageCount(), {context, membership});
-  ReplicaSet replicas{context, overlay, disk, ledger, checkpoint_manager, inboxes};
+  ReplicaSet replicas{context, overlay, disk, ledger, checkpoint_manager, shared_files, inboxes};
   LeaderReporter reporter{context, overlay, disk, ledger, checkpoint_manager, replicas};
   StatusService status{context, overlay, disk, ledger, invalidations, inboxes};
   NodeMetadata metadata{context, overlay, disk, invalidations, status.roster()};
@@ -206,8 +206,6 @@ void Node::Implementation::DispatchPacket(Packet packet, const SharedBytes& payl
       [&](const PinUpdate& update) { pins.OnUpdate(source, update); },
       [&](const StoredStagesRequest& request) { policy_adopter.OnRequest(source, request); },
       [&](const StoredStagesReply& reply) { policy_adopter.OnReply(source, reply); },
-      [&](const SharedFileRequest& request) { shared_files.OnRequest(source, request); },
-      [&](const SharedFilePart& part) { shared_files.OnPart(source, part); },
       [&](const Subscription& request) {
         needs_reconcile |= replicas.OnSubscription(packet, request);
       },

@@ -6,7 +6,7 @@
 #include <tuple>
 
 #include "protocol/batching.h"
-#include "protocol/storage/file_replicator.h"
+#include "protocol/durability/shared_file_rule.h"
 
 namespace farpipe {
 namespace {

@@ -85,6 +85,7 @@ void BasicCluster::CreateProcess(Machine& machine, const RunHistory& history,
                           .settings = world_.scenario.config.runtime,
                           .max_stage_count = world_.scenario.GetMaxStageCount(worker.name),
                           .max_stored_stage_count = world_.scenario.max_stored_stage_count,
+                          .shared_files = machine.shared_files,
                           .min_activation_bytes = activation_mib < 0
                                                       ? size_t{1} << 40
                                                       : static_cast<size_t>(activation_mib) << 20,

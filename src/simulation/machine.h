@@ -36,7 +36,8 @@ struct Machine {
   std::function<void(const JobLabel&)> before_task;  // See Host::InterceptJob.
   bool has_hung_compute = false;                     // No compute job ends while it is set.
   FakeFileSystem disk;
-  std::string physical_machine;  // See NodeOptions::machine.
+  std::shared_ptr<SharedFiles> shared_files;  // See NodeOptions. May be null.
+  std::string physical_machine;               // See NodeOptions::machine.
   DiskFault disk_fault = DiskFault::kNone;
   Duration disk_delay{0};  // Added to every disk job.
   double disk_bytes_per_second = INFINITY;

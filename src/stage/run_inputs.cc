@@ -1,9 +1,13 @@
 #include "stage/run_inputs.h"
 
+#include <functional>
+#include <mutex>
 #include <utility>
 
+#include "base/log_output.h"
 #include "data/document_delimiters.h"
 #include "data/mixture_record.h"
+#include "data/recorded_data.h"
 #include "stage/initial_weights.h"
 
 namespace farpipe {
@@ -17,25 +21,59 @@ std::filesystem::path FindCheckpointDirectory(const Config& config) {
   return is_directory(path, ignored) ? path : path.parent_path();
 }
 
-RunLineage GetLineage(const RunHistory& history) {
-  if (history.size() < 2) return {};
-  std::vector<Digest> keys;
-  for (const RunRecord& run : history)
-    keys.push_back(ComputeLineageKey(ParseDefinition(run.definition)));
-  return {{keys.begin(), keys.end() - 1}, keys.at(history.back().parent_index), keys.back()};
+// A start opens its data more than once.
+void LogOnce(const std::string& line) {
+  static std::mutex mutex;
+  static std::set<std::string> logged_lines;
+  const std::lock_guard lock(mutex);
+  if (logged_lines.insert(line).second) WriteLogLine(LogStream::kStderr, line);
+}
+
+ExpectedData FindExpectedData(const Config& config, const std::filesystem::path& record_directory,
+                              const PeerData& peers) {
+  ExpectedData expected{peers.file_lists};
+  std::map<Digest, Mixture> used_data;
+  if (!record_directory.empty()) {
+    std::ranges::move(
+        ParseTokenFileLists(ReadStoredInputs(record_directory, InputKind::kTokenFiles)),
+        std::inserter(expected.file_lists, expected.file_lists.begin()));
+    used_data = ReadMixtureRecords(record_directory);
+  }
+  // After a fork to more files, the patterns have the files of both runs.
+  std::ranges::stable_sort(expected.file_lists, std::greater(), [](const TokenFileList& list) {
+    int64_t token_count = 0;
+    for (const SourceFiles& source : list.sources) token_count += source.CountTokens();
+    return token_count;
+  });
+  if (!config.history.empty()) {
+    expected.has_digest = std::bind_front(HasData, config.history.back());
+  } else if (peers.data_digest) {
+    expected.has_digest = std::bind_front(std::equal_to(), *peers.data_digest);
+  } else if (!expected.file_lists.empty()) {
+    return expected;
+  } else if (!used_data.empty()) {
+    expected.has_digest = [used_data](Digest digest) { return used_data.contains(digest); };
+  } else if (!record_directory.empty() && HasCommits(record_directory)) {
+    // Releases before 0.3.0 did not record which data a run has used. The caller compares run IDs.
+    expected.has_digest = [](Digest /*digest*/) { return true; };
+  }
+  std::erase_if(expected.file_lists,
+                [&](const TokenFileList& list) { return !expected.has_digest(list.data_digest); });
+  return expected;
 }
 
 RunInputs OpenConfiguredInputs(const Config& config, const std::filesystem::path& record_directory,
-                               bool is_existing_run) {
+                               bool is_existing_run, const ExpectedData& expected) {
   const DataConfig& data = config.data;
   if (data.train.empty()) throw Error("data.train must name at least one shard");
   const std::filesystem::path checkpoint_directory = FindCheckpointDirectory(config);
-  const bool lacks_checkpoint =
+  RunLineage lineage = GetLineage(config.history);
+  lineage.lacks_checkpoint =
       checkpoint_directory.empty() && !config.definition.origin.initial_weights_digest.empty();
-  Dataset dataset = Dataset::Open(
-      {data.train, data.validation, data.train_weights, record_directory, checkpoint_directory,
-       lacks_checkpoint, GetLineage(config.history), is_existing_run},
-      GetSamplingSettings(config.definition));
+  auto [dataset, notes, mismatch] =
+      OpenRecordedData({data.train, data.validation, data.train_weights, record_directory,
+                        checkpoint_directory, lineage, is_existing_run},
+                       GetSamplingSettings(config.definition), expected);
   const TrainingSettings& training = config.definition.training;
   if (training.mask_documents) {
     const bool is_end_confirmed =
@@ -47,14 +85,17 @@ RunInputs OpenConfiguredInputs(const Config& config, const std::filesystem::path
   }
   RunInputs inputs = CreateRunInputs(config.definition, std::move(dataset));
   inputs.data = data;
+  inputs.file_notes = std::move(notes);
+  inputs.file_mismatch = std::move(mismatch);
   return inputs;
 }
 
 RunInputs OpenForkInputs(const Config& config, const std::filesystem::path& record_directory,
-                         bool is_existing_run) {
-  RunInputs inputs = OpenConfiguredInputs(config, record_directory, is_existing_run);
+                         bool is_existing_run, const ExpectedData& expected) {
+  RunInputs inputs = OpenConfiguredInputs(config, record_directory, is_existing_run, expected);
   if (!HasData(config.history.back(), inputs.dataset->digest())) {
-    throw Error("this data belongs to another run: {}. {}", DescribeRunMismatch({}, {}),
+    throw Error("this data belongs to another run: {}. {}",
+                inputs.file_mismatch.empty() ? DescribeRunMismatch({}, {}) : inputs.file_mismatch,
                 kRunMismatchAdvice);
   }
   inputs.run_id = config.history.front().run_id;
@@ -62,20 +103,28 @@ RunInputs OpenForkInputs(const Config& config, const std::filesystem::path& reco
 }
 
 RunInputs OpenInputs(const Config& config, const std::filesystem::path& record_directory,
-                     bool is_existing_run) {
+                     bool is_existing_run, const ExpectedData& expected) {
   if (config.history.empty())
-    return OpenConfiguredInputs(config, record_directory, is_existing_run);
+    return OpenConfiguredInputs(config, record_directory, is_existing_run, expected);
   try {
-    return OpenForkInputs(config, record_directory, is_existing_run);
+    return OpenForkInputs(config, record_directory, is_existing_run, expected);
   } catch (const Error&) {
     if (config.history.back().data_overrides.empty()) throw;
   }
   Config with_fork_data = config;
   ApplyOverrides(with_fork_data, config.history.back().data_overrides);
-  return OpenForkInputs(with_fork_data, record_directory, is_existing_run);
+  return OpenForkInputs(with_fork_data, record_directory, is_existing_run, expected);
 }
 
 }  // namespace
+
+RunLineage GetLineage(const RunHistory& history) {
+  if (history.size() < 2) return {};
+  std::vector<Digest> keys;
+  for (const RunRecord& run : history)
+    keys.push_back(ComputeLineageKey(ParseDefinition(run.definition)));
+  return {{keys.begin(), keys.end() - 1}, keys.at(history.back().parent_index), keys.back()};
+}
 
 SamplingSettings GetSamplingSettings(const RunDefinition& definition) {
   return {.seed = definition.training.seed,
@@ -101,13 +150,27 @@ Digest ComputeOriginalRunId(const Config& config, Digest data_digest) {
              : config.history.front().run_id;
 }
 
+RunInputs OpenWorkerInputs(const Config& config, const std::filesystem::path& record_directory,
+                           bool is_existing_run, const PeerData& peers) {
+  RunInputs inputs = OpenInputs(config, record_directory, is_existing_run,
+                                FindExpectedData(config, record_directory, peers));
+  if (!peers.logs_notes) return inputs;
+  for (const std::string& note : inputs.file_notes) LogOnce("farpipe: note: " + note);
+  if (!inputs.file_mismatch.empty()) LogOnce("farpipe: warning: " + inputs.file_mismatch);
+  return inputs;
+}
+
 RunInputs OpenRunInputs(const Config& config, const std::filesystem::path& record_directory) {
-  return OpenInputs(config, record_directory, /*is_existing_run=*/false);
+  return OpenWorkerInputs(config, record_directory, /*is_existing_run=*/false, {});
 }
 
 RunInputs OpenExistingRunInputs(const Config& config,
                                 const std::filesystem::path& record_directory) {
-  return OpenInputs(config, record_directory, /*is_existing_run=*/true);
+  return OpenWorkerInputs(config, record_directory, /*is_existing_run=*/true, {});
+}
+
+RunInputs OpenNewRunInputs(const Config& config, const std::filesystem::path& record_directory) {
+  return OpenConfiguredInputs(config, record_directory, /*is_existing_run=*/false, {});
 }
 
 }  // namespace farpipe

@@ -13,6 +13,8 @@ struct RunInputs {
   std::shared_ptr<const Dataset> dataset;
   Digest run_id;    // For a fork, that of the original run, which its states and messages carry.
   DataConfig data;  // The files that OpenRunInputs has opened, which a fork may have replaced.
+  std::vector<std::string> file_notes;  // See SelectedData.
+  std::string file_mismatch;            // See SelectedData.
 };
 
 SamplingSettings GetSamplingSettings(const RunDefinition& definition);
@@ -25,12 +27,27 @@ Digest ComputeOriginalRunId(const Config& config, Digest data_digest);
 // Returns the key of RunLineage, which is zero for an original run.
 Digest ComputeLineageKey(const RunDefinition& definition);
 
+RunLineage GetLineage(const RunHistory& history);
+
+// What a worker or a client has learned from workers about the data of their run.
+struct PeerData {
+  std::optional<Digest> data_digest;  // Of a run that is not a fork.
+  std::vector<TokenFileList> file_lists;
+  bool logs_notes = true;  // About ignored, changed and missing files.
+};
+
 // Opens and checks the data of `config`. Throws Error, naming the setting or the file.
-// `record_directory` is where an earlier start may have called Dataset::SaveRecord.
+// `record_directory` is where an earlier start may have called Dataset::SaveRecord. Of the files
+// that the patterns match, it opens those that this record names, and logs the others.
 RunInputs OpenRunInputs(const Config& config, const std::filesystem::path& record_directory = {});
 // The same without the checks of new data. Unless the run is a fork, the caller must compare the
 // data's digest with the run's.
 RunInputs OpenExistingRunInputs(const Config& config,
                                 const std::filesystem::path& record_directory);
+// One of the two, with what `peers` have recorded too.
+RunInputs OpenWorkerInputs(const Config& config, const std::filesystem::path& record_directory,
+                           bool is_existing_run, const PeerData& peers);
+// Opens every file that the patterns match, for a new fork. `config` has no history.
+RunInputs OpenNewRunInputs(const Config& config, const std::filesystem::path& record_directory);
 
 }  // namespace farpipe

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "client/worker_client.h"
 #include "worker/background_job.h"
 
 namespace farpipe {
@@ -13,6 +14,7 @@ constexpr std::chrono::seconds kMinRetryInterval{1};
 // How long a worker that can run without its data delays its start for it.
 constexpr std::chrono::seconds kOptionalDataTimeout{3};
 constexpr const char* kStillOpeningError = "it is still opening its data";
+constexpr const char* kOtherDataError = "its data differs from the run's";
 
 // Whether `data` names each file, and each has a header, so that an incomplete copy fails to open.
 bool HasDeclaredSize(const DataConfig& data) {
@@ -25,13 +27,80 @@ bool HasDeclaredSize(const DataConfig& data) {
          std::ranges::all_of(data.validation, has_header);
 }
 
+// Returns those of the first join address that has any.
+std::vector<TokenFileList> QueryFileLists(const WorkerOptions& options) {
+  const WorkerClient client(options.secret);
+  for (const std::string& address : options.join_addresses) {
+    try {
+      std::vector<TokenFileList> lists = ParseTokenFileLists(client.FetchInputs(address));
+      if (!lists.empty()) return lists;
+    } catch (const Error&) {
+      continue;  // The worker reports the addresses that it cannot join.
+    }
+  }
+  return {};
+}
+
+bool HasFileList(const std::filesystem::path& directory, std::optional<Digest> data_digest) {
+  const auto lists = ParseTokenFileLists(ReadStoredInputs(directory, InputKind::kTokenFiles));
+  return std::ranges::count(lists, data_digest, &TokenFileList::data_digest) > 0;
+}
+
 }  // namespace
 
-Task<std::shared_ptr<const Dataset>> DataLoader::OpenDataset() {
-  const std::function<RunInputs()> open_inputs = std::bind_front(
-      services_.transport.GetRunIdentity().data_digest ? OpenExistingRunInputs : OpenRunInputs,
-      std::cref(config_), services_.options.state_directory);
-  co_return (co_await RunInBackground(thread_, open_inputs)).dataset;
+Task<RunInputs> DataLoader::OpenInputs(std::optional<Digest> data_digest) {
+  const std::function<RunInputs()> open_inputs =
+      std::bind_front(OpenWorkerInputs, std::cref(config_), services_.options.state_directory,
+                      data_digest.has_value(), PeerData{data_digest, peer_file_lists_});
+  co_return co_await RunInBackground(thread_, open_inputs);
+}
+
+Task<bool> DataLoader::FetchFileLists() {
+  const std::function<std::vector<TokenFileList>()> query_lists =
+      std::bind_front(QueryFileLists, std::cref(services_.options));
+  peer_file_lists_ = co_await RunInBackground(thread_, query_lists);
+  co_return !peer_file_lists_.empty();
+}
+
+Task<> DataLoader::OpenRequiredData() {
+  const std::optional<Digest> data_digest = services_.transport.GetRunIdentity().data_digest;
+  std::exception_ptr error;
+  try {
+    dataset_ = (co_await OpenInputs(data_digest)).dataset;
+    if (!data_digest || !config_.history.empty() || dataset_->digest() == *data_digest) co_return;
+  } catch (const Error&) {
+    error = std::current_exception();
+  }
+  const std::function<bool()> has_file_list =
+      std::bind_front(HasFileList, services_.options.state_directory, data_digest);
+  bool has_new_lists = false;
+  if (const bool has_list = co_await RunInBackground(thread_, has_file_list);
+      !has_list &&
+      std::ranges::count(peer_file_lists_, data_digest, &TokenFileList::data_digest) == 0) {
+    has_new_lists = co_await FetchFileLists();
+  }
+  if (has_new_lists) {
+    dataset_ = (co_await OpenInputs(data_digest)).dataset;
+  } else if (error) {
+    std::rethrow_exception(error);
+  }
+}
+
+Task<> DataLoader::OpenPeerFiles(Digest data_digest) {
+  const bool has_lists = co_await FetchFileLists();
+  try {
+    // The command may name the data of any run of the peer's history.
+    const std::optional<Digest> expected = has_lists ? std::nullopt : std::optional(data_digest);
+    dataset_ = (co_await OpenInputs(expected)).dataset;
+  } catch (const Error& error) {
+    services_.console.PrintWarning(error.what());
+  }
+}
+
+void DataLoader::RejectDataset() {
+  dataset_ = nullptr;
+  error_ = kOtherDataError;
+  SpawnTask(services_.io_context.get_executor(), RetryUntilOpen());
 }
 
 Task<> DataLoader::OpenData(bool has_stored_run) {
@@ -40,7 +109,7 @@ Task<> DataLoader::OpenData(bool has_stored_run) {
   // Without a home stage, the worker that starts a run needs it.
   if (options.stage == 0 ||
       (options.stage < 0 && options.join_addresses.empty() && !has_stored_run)) {
-    dataset_ = co_await OpenDataset();
+    co_await OpenRequiredData();
     co_return;
   }
   SpawnTask(services_.io_context.get_executor(), RetryUntilOpen());
@@ -67,7 +136,7 @@ Task<> DataLoader::CheckLateData(std::shared_ptr<const Dataset> dataset) {
   // OpenRunInputs has checked the data of a fork.
   const std::optional<Digest> run_digest = services_.transport.GetRunIdentity().data_digest;
   if (options.config.history.empty() && run_digest && dataset->digest() != *run_digest) {
-    throw Error("its data differs from the run's");
+    throw Error("{}", kOtherDataError);
   }
 }
 
@@ -75,7 +144,8 @@ Task<> DataLoader::RetryUntilOpen() {
   while (!services_.exit.HasBegun()) {
     const Clock::time_point attempt_time = Clock::now();
     try {
-      const std::shared_ptr<const Dataset> dataset = co_await OpenDataset();
+      const std::shared_ptr<const Dataset> dataset =
+          (co_await OpenInputs(services_.transport.GetRunIdentity().data_digest)).dataset;
       if (!error_.empty()) co_await CheckLateData(dataset);
       dataset_ = dataset;
       error_.clear();

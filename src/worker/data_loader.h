@@ -24,11 +24,24 @@ class DataLoader {
   // it has returned, also while the node runs.
   Task<> OpenData(bool has_stored_run);
 
+  // The patterns of a new worker may match more files than those of a peer's run, whose current
+  // data has `data_digest`. Opens the run's files instead, if the worker has them.
+  Task<> OpenPeerFiles(Digest data_digest);
+  // The optional data is not that of the run which the worker has joined. Tries again, as its node
+  // receives the list of the run's files.
+  void RejectDataset();
+
   const std::shared_ptr<const Dataset>& dataset() const { return dataset_; }
+  const std::vector<TokenFileList>& peer_file_lists() const { return peer_file_lists_; }
   const std::string& error() const { return error_; }  // Why `dataset` is null.
 
  private:
-  Task<std::shared_ptr<const Dataset>> OpenDataset();
+  // `data_digest` is that of the worker's run, if it is known.
+  Task<RunInputs> OpenInputs(std::optional<Digest> data_digest);
+  // If that fails for lack of a list of the run's files, asks the join addresses for one.
+  Task<> OpenRequiredData();
+  // Returns whether any of them had a list.
+  Task<bool> FetchFileLists();
   Task<> RetryUntilOpen();
   // Throws Error if `dataset`, which the worker has started without, is not that of its run or may
   // be an incomplete copy.
@@ -39,6 +52,7 @@ class DataLoader {
   const std::function<void()> on_change_;
   std::shared_ptr<const Dataset> dataset_;
   std::string error_;
+  std::vector<TokenFileList> peer_file_lists_;
   JobThread thread_{"data"};  // A hung data mount must block no other job.
 };
 

@@ -1,166 +1,146 @@
 #include "worker/directory_files.h"
 
+#include <sys/stat.h>
+
 #include "base/serialize.h"
-#include "data/dataset.h"
+#include "data/tokenizer_directory.h"
 #include "data/tokenizer_record.h"
 #include "protocol/storage/shared_files.h"
-#include "store/files.h"
-#include "store/store_reader.h"
+#include "stage/run_inputs.h"
 #include "store/stored_record.h"
+#include "worker/pinned_files.h"
 
 namespace farpipe {
 namespace {
 
 namespace fs = std::filesystem;
 
-// A tokenizer and a log consist of several files, and travel as one serialized value.
+// Changes with any write to the inputs of `directory`, or to their plain copy.
+Digest ComputeMetadataDigest(const fs::path& directory) {
+  Digest sum;
+  for (const fs::path& root : {GetInputDirectory(directory), GetPlainCopyDirectory(directory)}) {
+    std::error_code error;
+    for (fs::recursive_directory_iterator entry(root, error);
+         entry != fs::recursive_directory_iterator(); entry.increment(error)) {
+      struct stat status {};
+      stat(entry->path().c_str(), &status);
+      sum =
+          sum + ComputeDigest(Serialize(std::tuple(entry->path().string(), status.st_size,
+                                                   status.st_ctim.tv_sec, status.st_ctim.tv_nsec)));
+    }
+  }
+  return sum;
+}
+
+// Inputs and logs are small enough to be held in memory while they are transferred.
 class DirectoryFiles final : public SharedFiles {
  public:
-  DirectoryFiles(const fs::path& directory, const NodeOptions& options)
-      : directory_(fs::absolute(directory)), history_(options.history), dataset_(options.dataset) {}
+  DirectoryFiles(const fs::path& directory, const RunHistory& history)
+      : directory_(fs::absolute(directory)),
+        lineage_(GetLineage(history)),
+        pinned_files_(GetPosixFileSystem(), directory_, history) {}
 
-  std::set<SharedFileKey> ListKeys(const PinSet& pins) override {
-    std::set<SharedFileKey> keys;
-    if (dataset_ && dataset_->tokenizer().file && !HasTokenizer()) {
-      SaveTokenizer(dataset_->tokenizer());
+  SharedFileList ListFiles(const PinSet& pins, const std::set<InputReference>& peer_inputs,
+                           const Dataset* dataset) override {
+    if (ComputeMetadataDigest(directory_) != metadata_digest_ || dataset != dataset_ ||
+        !std::ranges::includes(references_, peer_inputs)) {
+      UpdateInputs(peer_inputs, dataset);
     }
-    if (HasTokenizer()) keys.emplace();
-    state_paths_.clear();
-    for (int run_index = 0; run_index < GetCurrentRunIndex(history_); ++run_index) {
-      const std::set<Step> steps = ListAbandonedPins(pins, history_, run_index);
-      if (steps.empty()) continue;
-      const StoreReader store = GetPinnedStore(run_index);
-      for (const CheckpointEntry& entry : store.ListCheckpoints()) {
-        const StateInfo& info = entry.info;
-        if (!steps.contains(info.step)) continue;
-        state_paths_[{SharedFileKind::kPinnedState, run_index, info.step.value(),
-                      static_cast<int>(info.stage.value())}] = store.GetCheckpointPath(info);
-      }
-      for (const Step step : steps) {
-        if (store.ReadCommits(step, 1).empty()) continue;
-        keys.insert({SharedFileKind::kPinnedLog, run_index, step.value()});
-      }
-    }
-    for (const auto& [key, path] : state_paths_) {
-      if (damaged_keys_.contains(key)) continue;
-      if (keys.contains({SharedFileKind::kPinnedLog, key.run_index, key.step})) keys.insert(key);
-    }
-    return keys;
+    content_key_.reset();
+    content_ = {};
+    SharedFileList list = inputs_;
+    list.keys.merge(pinned_files_.ListKeys(pins));
+    return list;
   }
 
-  std::string ReadPart(const SharedFileRequest& request) override {
-    if (request.key.kind != SharedFileKind::kPinnedState) {
-      if (packed_key_ != request.key) packed_bytes_ = PackFiles(request.key);
-      packed_key_ = request.key;
-      const std::string_view content = AsText(packed_bytes_);
-      return std::string(content.substr(std::min<uint64_t>(request.offset, content.size()),
-                                        request.max_size_bytes));
+  void ReadBlock(const SharedFileKey& key, uint64_t offset, std::span<uint8_t> output) override {
+    if (key.kind == SharedFileKind::kPinnedState) {
+      return pinned_files_.ReadStateBlock(key, offset, output);
     }
-    const auto path = state_paths_.find(request.key);
-    if (path == state_paths_.end()) {
-      throw Error("{} no longer has pinned step {}", directory_.string(), request.key.step);
+    if (content_key_ != key) {
+      content_key_.reset();
+      content_ = key.kind == SharedFileKind::kInput
+                     ? ReadInputObject(directory_, key.digest).value_or("")
+                     : pinned_files_.ReadLog(key);
+      if (ComputeDigest(AsBytes(content_)) != key.digest) {
+        metadata_digest_.reset();
+        throw DamageError("{} no longer has an intact object {}", directory_.string(),
+                          key.digest.ToHex());
+      }
+      content_key_ = key;
     }
-    if (request.offset == 0) VerifyState(request.key, path->second);
-    Bytes bytes(request.max_size_bytes);
-    bytes.resize(file_system_.OpenFile(path->second, OpenMode::kRead)->Read(request.offset, bytes));
-    return std::string(AsText(bytes));
+    std::ranges::copy(AsBytes(content_).subspan(offset, output.size()), output.begin());
   }
 
-  void WritePart(const SharedFilePart& part) override try {
-    const SharedFileRequest& request = part.request;
-    const std::unique_ptr<File> file = file_system_.OpenFile(received_path_, OpenMode::kWrite);
-    file->Truncate(request.offset);
-    file->Write(request.offset, AsBytes(part.content));
-    file->Sync();  // One sync of a whole state could outlast runtime.disk_timeout_ms.
-    if (part.content.size() == request.max_size_bytes) return;
-    InstallFile(request.key, *file);
-    damaged_keys_.erase(request.key);
-    file_system_.RemoveFile(received_path_);
-  } catch (const Error&) {
-    std::error_code ignored;
-    fs::remove(received_path_, ignored);
-    throw;
+  void WriteBlock(Store& store, const SharedFileKey& key, uint64_t offset,
+                  std::span<const SharedBytes> parts) override {
+    if (key.kind == SharedFileKind::kPinnedState) {
+      return pinned_files_.WriteStateBlock(store, key, offset, parts);
+    }
+    received_.resize(offset);
+    for (const SharedBytes& part : parts) received_ += AsText(part.span());
+    if (received_.size() < key.size_bytes) return;
+    std::string content = std::exchange(received_, {});
+    if (ComputeDigest(AsBytes(content)) != key.digest) {
+      throw DamageError("the received object {} has another digest", key.digest.ToHex());
+    }
+    if (key.kind == SharedFileKind::kPinnedLog)
+      return pinned_files_.WriteLog(store, key, AsBytes(content));
+    metadata_digest_.reset();
+    WriteInputRecord(directory_, {.objects = {{key.digest, std::move(content)}}});
+  }
+
+  void DiscardPartialFile(Store& store) override {
+    received_ = {};
+    pinned_files_.DiscardPartialState(store);
   }
 
  private:
-  bool HasTokenizer() const { return FindTokenizerFile(directory_ / "tokenizer").has_value(); }
-
-  void SaveTokenizer(const DataTokenizer& tokenizer) const try {
-    RecordTokenizer(tokenizer, directory_);
+  void UpdateInputs(const std::set<InputReference>& peer_inputs, const Dataset* dataset) try {
+    WriteInputRecord(directory_, {peer_inputs});
+    // During a replay, `dataset` is of an earlier run.
+    if (dataset == nullptr || dataset != dataset_) {
+      UpdateTokenizerRecord(directory_, lineage_, nullptr);
+    }
+    if (dataset != nullptr) dataset->SaveRecord(directory_);
+    dataset_ = dataset;
+    metadata_digest_ = ComputeMetadataDigest(directory_);
+    references_ = ListInputReferences(directory_);
+    std::map<Digest, uint64_t> sizes;  // 0 unless the object is intact.
+    std::set<InputReference> held;
+    for (const InputReference& reference : references_) {
+      const auto [size, is_new] = sizes.try_emplace(reference.digest);
+      if (is_new) size->second = ReadInputObject(directory_, reference.digest).value_or("").size();
+      if (size->second > 0) held.insert(reference);
+    }
+    inputs_ = {SelectEffectiveReferences(held)};
+    for (const InputReference& reference : inputs_.inputs) {
+      inputs_.keys.insert({.digest = reference.digest, .size_bytes = sizes.at(reference.digest)});
+    }
   } catch (const fs::filesystem_error& error) {
-    throw Error("cannot record the tokenizer: {}", error.what());
+    throw Error("cannot record the run's inputs: {}", error.what());
   }
 
-  StoreReader GetPinnedStore(int run_index) const {
-    return StoreReader(file_system_, directory_, history_).SelectRun(run_index);
-  }
-
-  void VerifyState(const SharedFileKey& key, const fs::path& path) try {
-    VerifyCheckpointFile(file_system_, path, ReadCheckpointHeader(file_system_, path));
-  } catch (const DamageError&) {
-    damaged_keys_.insert(key);
-    throw;
-  }
-
-  Bytes PackFiles(const SharedFileKey& key) const {
-    if (key.kind == SharedFileKind::kTokenizer) return Serialize(ReadRecordedTokenizer(directory_));
-    FileContents segments;
-    const fs::path log_directory = GetPinnedStore(key.run_index).GetCommitDirectory();
-    for (const std::string& name : file_system_.ListDirectory(log_directory)) {
-      segments[name] = AsText(ReadFilePrefix(file_system_, log_directory / name, SIZE_MAX));
-    }
-    return Serialize(segments);
-  }
-
-  void InstallFile(const SharedFileKey& key, File& file) const {
-    if (key.kind == SharedFileKind::kTokenizer) {
-      const auto tokenizer =
-          Deserialize<DataTokenizer>(ReadFilePrefix(file, SIZE_MAX), "tokenizer");
-      if (!tokenizer.file) throw DamageError("{} holds no tokenizer", received_path_.string());
-      return SaveTokenizer(tokenizer);
-    }
-    const StoreReader store = GetPinnedStore(key.run_index);
-    if (key.kind == SharedFileKind::kPinnedLog) {
-      CreateDurableDirectory(file_system_, store.GetCommitDirectory());
-      for (const auto& segment :
-           Deserialize<FileContents>(ReadFilePrefix(file, SIZE_MAX), "commit log")) {
-        const fs::path path = store.GetCommitDirectory() / fs::path(segment.first).filename();
-        // A longer segment has the commit of a later pin.
-        if (file_system_.Exists(path) &&
-            file_system_.OpenFile(path, OpenMode::kRead)->GetSize() > segment.second.size()) {
-          continue;
-        }
-        ReplaceFile(file_system_, path,
-                    [&](File& output) { output.Write(0, AsBytes(segment.second)); });
-      }
-      if (!store.ReadCommits(Step(key.step), 1).empty()) return;
-      throw DamageError("the received commit log lacks pinned step {}", key.step);
-    }
-    const CheckpointHeader header = ReadCheckpointHeader(file_system_, received_path_);
-    VerifyCheckpointFile(file_system_, received_path_, header);
-    const fs::path path = store.GetCheckpointPath(header.entry.info);
-    file_system_.RenameFile(received_path_, path);
-    file_system_.SyncDirectory(path.parent_path());
-  }
-
-  FileSystem& file_system_ = GetPosixFileSystem();
   const fs::path directory_;
-  // Other users cannot read this directory.
-  const fs::path received_path_ =
-      directory_ / kCheckpointDirectoryName / fmt::format("shared{}", kReceivedExtension);
-  const RunHistory history_;
-  const std::shared_ptr<const Dataset> dataset_;
-  std::map<SharedFileKey, fs::path> state_paths_;  // As of the last ListKeys.
-  std::set<SharedFileKey> damaged_keys_;  // ListKeys omits them until a copy replaces the file.
-  std::optional<SharedFileKey> packed_key_;
-  Bytes packed_bytes_;
+  const RunLineage lineage_;
+  PinnedFiles pinned_files_;
+
+  // As of the last UpdateInputs.
+  std::optional<Digest> metadata_digest_;
+  const Dataset* dataset_ = nullptr;
+  std::set<InputReference> references_;
+  SharedFileList inputs_;
+
+  std::optional<SharedFileKey> content_key_;
+  std::string content_;  // Of the last input or log that was read.
+  std::string received_;
 };
 
 }  // namespace
 
 std::shared_ptr<SharedFiles> OpenSharedFiles(const fs::path& directory,
                                              const NodeOptions& options) {
-  return std::make_shared<DirectoryFiles>(directory, options);
+  return std::make_shared<DirectoryFiles>(directory, options.history);
 }
 
 }  // namespace farpipe

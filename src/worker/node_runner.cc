@@ -37,13 +37,12 @@ NodeRunner::NodeRunner(Dependencies dependencies, NodeOptions node_options)
       reporter_(dependencies_.options, node_options),
       advance_timer_(dependencies_.io_context) {
   const Transport& transport = dependencies_.transport;
-  SubmitDisk([this, run = transport.GetRunIdentity(), dataset = node_options.dataset,
+  SubmitDisk([this, run = transport.GetRunIdentity(),
               address = GetLocalAddress(dependencies_.options, transport.GetListenPort())](
                  Store& /*store*/) -> Completion {
     try {
       PrepareStateDirectory(dependencies_.options.state_directory, run, address);
       RecordSecretPath(dependencies_.options);
-      if (dataset) dataset->SaveRecord(dependencies_.options.state_directory);
       return [] {};
     } catch (const std::runtime_error& error) {
       return [this, error] { dependencies_.console.PrintWarning(error.what()); };
@@ -67,14 +66,6 @@ Node& NodeRunner::GetNodeForInput() {
 
 void NodeRunner::SetDataset(const std::shared_ptr<const Dataset>& dataset) {
   GetNodeForInput().SetDataset(dataset, "");
-  SubmitDisk([this, dataset](Store& /*store*/) -> Completion {
-    try {
-      dataset->SaveRecord(dependencies_.options.state_directory);
-      return [] {};
-    } catch (const std::runtime_error& error) {
-      return [this, error] { dependencies_.console.PrintWarning(error.what()); };
-    }
-  });
 }
 
 void NodeRunner::FlushOutput(Clock::time_point deadline) {

@@ -145,10 +145,9 @@ void QueryServer::ReportDiskProgress() {
   });
 }
 
-void QueryServer::HandleQuery(TokenizerQuery /*query*/, const QueryResponder& respond) {
-  SubmitDiskJob(
-      [this] { return SharedBytes(Serialize(ReadRecordedTokenizer(reader_.GetDirectory()))); },
-      respond);
+void QueryServer::HandleQuery(InputsQuery /*query*/, const QueryResponder& respond) {
+  SubmitDiskJob([this] { return SharedBytes(Serialize(ReadInputRecord(reader_.GetDirectory()))); },
+                respond);
 }
 
 void QueryServer::HandleQuery(ForkInventoryQuery query, const QueryResponder& respond) {

@@ -61,7 +61,7 @@ class QueryServer {
   void HandleQuery(const AddressedQuery& query, const QueryResponder& respond);
   void HandleQuery(StatusQuery query, const QueryResponder& respond);
   void HandleQuery(const CheckpointQuery& query, const QueryResponder& respond);
-  void HandleQuery(TokenizerQuery query, const QueryResponder& respond);
+  void HandleQuery(InputsQuery query, const QueryResponder& respond);
   void HandleQuery(ForkInventoryQuery query, const QueryResponder& respond);
   void HandleQuery(const ForkQuery& query, const QueryResponder& respond) const;
   void HandleQuery(const ForkCheckQuery& query, const QueryResponder& respond);

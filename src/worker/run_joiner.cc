@@ -137,6 +137,25 @@ void RunJoiner::OnLateData() {
   services_.transport.AcceptSessions(std::move(run));
 }
 
+bool RunJoiner::HasUnknownData(const Hello& hello) const {
+  const std::optional<Digest>& digest = services_.transport.GetRunIdentity().data_digest;
+  if (HasStoredRun() || has_joined_ || !data_loader_.dataset() || !digest ||
+      !hello.join_state.has_history || !hello.run.data_digest) {
+    return false;
+  }
+  return std::ranges::none_of(hello.run.ListRuns(),
+                              [&](const RunRecord& run) { return HasData(run, *digest); });
+}
+
+Task<> RunJoiner::OpenPeerFiles(Digest data_digest) {
+  co_await data_loader_.OpenPeerFiles(data_digest);
+  is_opening_peer_files_ = false;
+  if (services_.exit.HasBegun()) co_return;
+  RunIdentity run = services_.transport.GetRunIdentity();
+  run.data_digest = data_loader_.dataset()->digest();
+  services_.transport.AcceptSessions(std::move(run));
+}
+
 void RunJoiner::DialJoinAddresses() {
   for (const std::string& address : selector_.SelectAddresses(GetMonotonicTime())) {
     services_.transport.Connect(address);
@@ -144,7 +163,7 @@ void RunJoiner::DialJoinAddresses() {
 }
 
 void RunJoiner::ApplySelection() {
-  if (has_joined_ || services_.exit.HasBegun()) return;
+  if (has_joined_ || is_opening_peer_files_ || services_.exit.HasBegun()) return;
   const Transport& transport = services_.transport;
   const Time now = GetMonotonicTime();
   const RunSelector::Decision decision =
@@ -165,6 +184,12 @@ JoinState RunJoiner::GetJoinState() const { return selector_.GetJoinState(GetMon
 
 std::string RunJoiner::OnHello(const Hello& hello, bool is_dialled) {
   if (services_.exit.HasBegun()) return "this worker is exiting";
+  if (!is_opening_peer_files_ && HasUnknownData(hello) &&
+      std::exchange(peer_data_digest_, hello.run.data_digest) != hello.run.data_digest) {
+    is_opening_peer_files_ = true;
+    SpawnTask(services_.io_context.get_executor(), OpenPeerFiles(hello.run.data_digest.value()));
+  }
+  if (is_opening_peer_files_) return "this worker is looking for the token files of the run";
   const RunIdentity& run = services_.transport.GetRunIdentity();
   const Time now = GetMonotonicTime();
   const Hello own{.name = services_.options.name, .run = run, .join_state = GetJoinState()};
@@ -196,6 +221,10 @@ void RunJoiner::AdoptRun(const Hello& hello) {
           std::chrono::milliseconds(options.config.runtime.disk_timeout_ms));
     } else if (has_other_runs || run.history.empty()) {
       RecordAdoptedRun(options.state_directory, run);
+      // The next process compares its arguments with the history before it meets a peer.
+      for (const TokenFileList& list : data_loader_.peer_file_lists()) {
+        WriteTokenFileList(options.state_directory, list);
+      }
     }
   } catch (const Error& error) {
     services_.console.PrintWarning(error.what());

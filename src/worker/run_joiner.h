@@ -48,6 +48,9 @@ class RunJoiner {
   Task<> OpenData();
   // Adds the digest of the worker's data to `run`, unless that is a stored run with other data.
   void AddDataDigest(RunIdentity& run);
+  // Whether the worker is new, and has opened data that no run of the history in `hello` has.
+  bool HasUnknownData(const Hello& hello) const;
+  Task<> OpenPeerFiles(Digest data_digest);
   void DialJoinAddresses();
   void ApplySelection();
   void AdoptRun(const Hello& hello);
@@ -59,8 +62,10 @@ class RunJoiner {
   const Time start_time_;
   RunSelector selector_;
   ConflictTracker conflicts_;
-  std::string waiting_for_;  // Empty once the listeners and the data are open.
-  std::string wait_reason_;  // Of the selector's last decision.
+  std::string waiting_for_;                 // Empty once the listeners and the data are open.
+  std::string wait_reason_;                 // Of the selector's last decision.
+  std::optional<Digest> peer_data_digest_;  // Of the last OpenPeerFiles.
+  bool is_opening_peer_files_ = false;
   bool has_joined_ = false;
   bool has_unreachable_address_ = false;
 };

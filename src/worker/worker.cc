@@ -219,6 +219,7 @@ void Worker::StartNode() {
   if (node_options_.dataset && history.empty() && node_options_.dataset->digest() != data_digest) {
     console_.PrintWarning("this worker's data differs from the run's, so it cannot host stage 0");
     node_options_.dataset = nullptr;
+    data_loader_.RejectDataset();
   }
   node_options_.address = endpoint_.GetAdvertisedAddress();
   node_options_.run_id = ComputeOriginalRunId(options_.config, data_digest);

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/text_file.h"
+#include "data/data_pattern.h"
 #include "data/shard_sequence.h"
 #include "support/temporary_directory.h"
 
@@ -23,7 +24,7 @@ class FileTest : public testing::Test {
   }
 
   std::vector<int32_t> ReadAllTokens(std::string_view pattern) const {
-    const ShardSequence stream({GetPath(pattern)});
+    const ShardSequence stream(ExpandPattern(GetPath(pattern)));
     std::vector<int32_t> tokens(stream.token_count());
     stream.ReadTokens(0, tokens);
     return tokens;

@@ -99,6 +99,9 @@ def test_damaged_tokenizer_copy_is_repaired(tmp_path, name, has_record):
     prepare_corpus(tmp_path)
     train_model(tmp_path, "run", {"training.steps": 1})
     path = tmp_path / "run/tokenizer" / name
+    if name == "record":
+        reference = next(tmp_path.glob("run/inputs/tokenizer-*"))
+        path = reference.with_name(reference.name.split("-")[-1])
     expected = path.read_bytes()
     path.write_bytes(expected[:999] + bytes([expected[999] ^ 1]) + expected[1000:])
     if has_record:
@@ -106,7 +109,7 @@ def test_damaged_tokenizer_copy_is_repaired(tmp_path, name, has_record):
         assert ((export / "tokenizer.model").read_bytes()
                 == (tmp_path / "corpus/tokenizer.model").read_bytes())
     else:
-        (tmp_path / "run/tokenizer/record").unlink(missing_ok=True)  # As release 0.3.0 left it.
+        shutil.rmtree(tmp_path / "run/inputs")  # As release 0.3.0 left it.
     train_model(tmp_path, "run", {"training.steps": 1})
     assert path.read_bytes() == expected
 
@@ -136,7 +139,8 @@ def test_evaluate_refuses_replaced_validation_data(tmp_path, has_source_records)
     if has_source_records:
         (tmp_path / "corpus/train_000000.bin").unlink()
     else:
-        shutil.rmtree(tmp_path / "run/data_sources")  # As release 0.2.0 left it.
+        for name in ("data_sources", "inputs"):  # As release 0.2.0 left it.
+            shutil.rmtree(tmp_path / "run" / name)
     assert evaluate_model(tmp_path / "run")["loss"] == expected
     write_shard(tmp_path / "sample.bin", range(257))
     result = run_farpipe("evaluate", tmp_path / "run")

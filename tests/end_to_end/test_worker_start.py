@@ -318,7 +318,8 @@ def test_workers_without_a_stage_refuse_the_data_of_another_tokenizer(run):
     group.kill("b")
     shutil.copytree(group.get_directory("b"), group.get_directory("a"))
     shutil.rmtree(run.directory / "corpus")
-    shutil.rmtree(group.get_directory("a") / "tokenizer")
+    for name in ("tokenizer", "inputs"):
+        shutil.rmtree(group.get_directory("a") / name)
     group.start("b", 1)
     for options in [["--paused"], []]:
         group.start("a", None, *options)

@@ -136,9 +136,8 @@ def test_fork_adopts_an_added_token_of_the_recorded_settings(tmp_path, sources):
                                  [create_added_token("<think>", False)])
     prepare_texts(sources / "chat", tmp_path / "first", [])
     train_model(tmp_path, "run", create_settings(sources, "chat", ["first"]))
-    for path in (tmp_path / "run").glob("**/tokenizer/record"):
-        path.unlink()
-        shutil.copy(checkpoint / "tokenizer_config.json", path.parent / "tokenizer_source")
+    shutil.rmtree(tmp_path / "run/inputs")
+    shutil.copy(checkpoint / "tokenizer_config.json", tmp_path / "run/tokenizer/tokenizer_source")
     tokens = prepare_texts(checkpoint, tmp_path / "second", [], THINK_TEXTS)
     result = fork_run(tmp_path, f'data.train=["{tmp_path}/second/train_*.bin"]',
                       f'data.validation=["{tmp_path}/second/val_*.bin"]')

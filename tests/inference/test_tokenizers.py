@@ -135,7 +135,8 @@ def test_run_never_takes_another_tokenizer(tmp_path):
     train_model(tmp_path, "run", SETTINGS)
     original = (tmp_path / "corpus/tokenizer.model").read_bytes()
     # A run of release 0.1.0 has no copy, and relies on its data.
-    shutil.copytree(tmp_path / "run", tmp_path / "old", ignore=shutil.ignore_patterns("tokenizer"))
+    shutil.copytree(tmp_path / "run", tmp_path / "old",
+                    ignore=shutil.ignore_patterns("tokenizer", "inputs"))
     export = export_model(tmp_path / "old", tmp_path / "unchanged")
     assert (export / "tokenizer.model").read_bytes() == original
 

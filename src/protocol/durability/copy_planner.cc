@@ -3,7 +3,7 @@
 #include <cstdlib>
 
 #include "base/random.h"
-#include "protocol/storage/file_replicator.h"
+#include "protocol/durability/shared_file_rule.h"
 
 namespace farpipe {
 namespace {

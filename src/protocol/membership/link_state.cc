@@ -165,8 +165,8 @@ void LinkState::SetHostCondition(float speed, const std::map<Stage, std::string>
   own_record_changed_ |= std::exchange(own_record_.relative_speed, speed) != speed;
 }
 
-void LinkState::SetSharedFiles(const std::set<SharedFileKey>& keys) {
-  own_record_changed_ |= std::exchange(own_record_.shared_files, keys) != keys;
+void LinkState::SetSharedFiles(const SharedFileList& files) {
+  own_record_changed_ |= std::exchange(own_record_.shared_files, files) != files;
 }
 
 void LinkState::SetExcluded(std::set<WorkerName> excluded) {

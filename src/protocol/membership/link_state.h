@@ -26,7 +26,7 @@ class LinkState {
   void SetOwnCondition(bool ready, const std::string& disk_error);
   void SetNetworkCondition(LinkThroughputs throughputs, bool is_slow);
   void SetHostCondition(float speed, const std::map<Stage, std::string>& creep);
-  void SetSharedFiles(const std::set<SharedFileKey>& keys);
+  void SetSharedFiles(const SharedFileList& files);
   void SetExcluded(std::set<WorkerName> excluded);
   // Floods changes and recomputes the membership. Returns the time at which it has more to do.
   Time FloodChanges();

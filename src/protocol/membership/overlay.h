@@ -35,7 +35,7 @@ class Overlay {
   void SetHostCondition(float speed, const std::map<Stage, std::string>& creep) {
     link_state_.SetHostCondition(speed, creep);
   }
-  void SetSharedFiles(const std::set<SharedFileKey>& keys) { link_state_.SetSharedFiles(keys); }
+  void SetSharedFiles(const SharedFileList& files) { link_state_.SetSharedFiles(files); }
   void SetExcluded(std::set<WorkerName> excluded) { link_state_.SetExcluded(std::move(excluded)); }
   // Floods changes and opens and closes sessions. Returns the time at which it has more to do.
   Time UpdateSessions();

@@ -69,12 +69,12 @@ struct WorkerInfo {
   bool has_slow_network = false;                // See NetworkProber.
   bool has_slow_cpu = false;                    // See Context::has_slow_cpu.
   std::optional<JobFailure> job_failure;
-  std::string data_error;                // See Context::data_error.
-  bool lacks_initial_weights = false;    // See Context::lacks_initial_weights.
-  std::set<SharedFileKey> shared_files;  // On its disk.
-  bool is_fetching_log = false;          // See Context::is_fetching_log.
-  bool is_crash_looping = false;         // See Context::interrupted_process_count.
-  bool is_paused = false;                // See NodeOptions::is_paused.
+  std::string data_error;              // See Context::data_error.
+  bool lacks_initial_weights = false;  // See Context::lacks_initial_weights.
+  SharedFileList shared_files;         // On its disk.
+  bool is_fetching_log = false;        // See Context::is_fetching_log.
+  bool is_crash_looping = false;       // See Context::interrupted_process_count.
+  bool is_paused = false;              // See NodeOptions::is_paused.
   FARPIPE_MESSAGE(WorkerInfo, is_paused, name, sequence, incarnation, stage, site, address,
                   has_home_stage, hosted_stages, max_stage_count, ready, disk_error, has_data,
                   link_throughputs, relative_speed, boundary_creep, train_token_count, machine_id,
@@ -82,7 +82,6 @@ struct WorkerInfo {
                   is_fetching_log, data_error, lacks_initial_weights, shared_files,
                   is_crash_looping)
 
-  bool HasTokenizer() const { return shared_files.contains(SharedFileKey()); }
   // Such a worker gets a role only if no other can take them.
   bool IsSlow() const { return has_slow_network || has_slow_cpu || is_crash_looping; }
   bool CanCompute(Stage hosted) const { return !job_failure || !job_failure->AffectsStage(hosted); }

@@ -1,39 +1,37 @@
 #pragma once
 
-// Messages that copy what `export` needs besides the current run's checkpoints and commit log.
-
-#include <string>
+// Names what `export` and `fork` need besides the current run's checkpoints and commit log.
 
 #include "base/digest.h"
+#include "data/input_reference.h"
 #include "protocol/messages/message_fields.h"
 
 namespace farpipe {
 
-// The last two are of a pinned step that a rollback has abandoned.
-enum class SharedFileKind : uint8_t { kTokenizer, kPinnedLog, kPinnedState };
+enum class SharedFileKind : uint8_t {
+  kInput,  // An object of the InputRecord.
+  // These are of a pinned step that a rollback has abandoned.
+  kPinnedLog,
+  kPinnedState,
+};
 
-// The default value names the tokenizer.
 struct SharedFileKey {
-  SharedFileKind kind = SharedFileKind::kTokenizer;
-  int run_index = 0;
-  int64_t step = 0;
+  SharedFileKind kind = SharedFileKind::kInput;
+  int run_index = 0;    // Of a pin.
+  int64_t step = 0;     // Of a pin.
   int stage_index = 0;  // Of a state.
-  FARPIPE_FIELDS(kind, run_index, step, stage_index)
+  Digest digest;        // Of the bytes that are transferred.
+  uint64_t size_bytes = 0;
+  FARPIPE_FIELDS(kind, run_index, step, stage_index, digest, size_bytes)
   auto operator<=>(const SharedFileKey&) const = default;
 };
 
-struct SharedFileRequest {
-  SharedFileKey key;
-  uint64_t offset = 0;
-  uint64_t max_size_bytes = 0;
-  FARPIPE_MESSAGE(SharedFileRequest, key, offset, max_size_bytes)
-};
-
-// If the sender cannot read the file, only `request.key` is set.
-struct SharedFilePart {
-  SharedFileRequest request;
-  std::string content;  // Shorter than `request.max_size_bytes` at the end of the file.
-  FARPIPE_MESSAGE(SharedFilePart, request, content)
+// What one disk holds.
+struct SharedFileList {
+  std::set<InputReference> inputs;  // SelectEffectiveReferences of those with an intact object.
+  std::set<SharedFileKey> keys;
+  FARPIPE_FIELDS(inputs, keys)
+  bool operator==(const SharedFileList&) const = default;
 };
 
 }  // namespace farpipe

@@ -15,12 +15,14 @@ bool IsMessage(const ObjectKey& key) {
 }  // namespace
 
 ReplicaSet::ReplicaSet(Context& context, Overlay& overlay, const Disk& disk, Ledger& ledger,
-                       CheckpointManager& checkpoint_manager, const StageInboxes& inboxes)
+                       CheckpointManager& checkpoint_manager, FileReplicator& shared_files,
+                       const StageInboxes& inboxes)
     : context_(context),
       membership_(overlay.membership()),
       disk_(disk),
       ledger_(ledger),
       checkpoint_manager_(checkpoint_manager),
+      shared_files_(shared_files),
       inboxes_(inboxes),
       sender_(context, overlay),
       loader_(context, ledger, checkpoint_manager),
@@ -223,6 +225,7 @@ OpenedObject ReplicaSet::OpenObject(const ObjectKey& key) {
     if (bytes.empty() && IsTotal(key)) return {receiver_.CreateReader(key)};
     return {CreateMemoryReader(bytes), stage != key.GetProducer()};
   }
+  if (ObjectReader reader = shared_files_.OpenFile(key)) return {std::move(reader)};
   return {CreateStateReader(context_, disk_, checkpoint_manager_, *key.digest,
                             [this, key] { return FindObject(key).first; })};
 }
@@ -350,6 +353,7 @@ bool ReplicaSet::UpdateReplicas() {
   context_.has_completion |= ServeLocalRequests(requests, demand);
   StartJobs(demand);
   SaveOrderedCopies();
+  shared_files_.ContinueCopy(fetcher_);
   loader_.StartLoads();
   fetcher_.AddRequests(receiver_, requests);
   receiver_.SetRequests(requests);

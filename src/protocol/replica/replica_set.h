@@ -8,6 +8,7 @@
 #include "protocol/replica/failure_handler.h"
 #include "protocol/replica/replica.h"
 #include "protocol/storage/checkpoint_loader.h"
+#include "protocol/storage/file_replicator.h"
 #include "protocol/transfer/object_sender.h"
 
 namespace farpipe {
@@ -17,7 +18,8 @@ namespace farpipe {
 class ReplicaSet {
  public:
   ReplicaSet(Context& context, Overlay& overlay, const Disk& disk, Ledger& ledger,
-             CheckpointManager& checkpoint_manager, const StageInboxes& inboxes);
+             CheckpointManager& checkpoint_manager, FileReplicator& shared_files,
+             const StageInboxes& inboxes);
 
   void OnHostingAssignment(const Packet& packet, HostingAssignment assignment) {
     hosting_assignment_.Store(packet, std::move(assignment));
@@ -73,6 +75,7 @@ class ReplicaSet {
   const Disk& disk_;
   Ledger& ledger_;
   CheckpointManager& checkpoint_manager_;
+  FileReplicator& shared_files_;
   const StageInboxes& inboxes_;
   ObjectSender sender_;
   CheckpointLoader loader_;

@@ -1,5 +1,7 @@
 #include "protocol/scheduling/stage_view.h"
 
+#include "protocol/durability/shared_file_rule.h"
+
 #include <tuple>
 
 #include "base/random.h"
@@ -57,13 +59,14 @@ StageView::StageView(const Context& context, Stage stage, const Membership& memb
                      const Ledger& ledger, const LeaderInboxes& inboxes)
     : stage(stage), agreed_step(ledger.GetAgreedStep()), committed_step(ledger.GetCommittedStep()) {
   CollectStates(context, ledger, inboxes.inventories,
-                std::ranges::any_of(membership.ListReachable(), &WorkerInfo::HasTokenizer));
+                ListHeldInputs(ListWorkingDisks(membership.ListReachable())));
   CollectReplicas(context, membership, inboxes);
   EstimateCosts();
 }
 
 void StageView::CollectStates(const Context& context, const Ledger& ledger,
-                              const Inbox<Inventory>& reports, bool has_tokenizer) {
+                              const Inbox<Inventory>& reports,
+                              const std::set<InputReference>& inputs) {
   std::map<Step, std::map<Digest, StateView>> variants;
   const auto get_variant = [&](const StateInfo& info) -> StateView& {
     const auto [entry, inserted] = variants[info.step].try_emplace(info.digest);
@@ -79,7 +82,7 @@ void StageView::CollectStates(const Context& context, const Ledger& ledger,
     if (holder.hosted_stages.empty() && !inventory.checkpoints.empty()) {
       stageless_holders.push_back(holder.name);
     }
-    const bool can_export = holder.disk_error.empty() && holder.HasTokenizer() == has_tokenizer;
+    const bool can_export = holder.disk_error.empty() && holder.shared_files.inputs == inputs;
     for (const CheckpointEntry& entry : inventory.checkpoints) {
       if (entry.info.stage == stage && ledger.IsValid(entry.info, entry.epoch)) {
         StateView& state = get_variant(entry.info);

@@ -77,7 +77,7 @@ struct StageView {
 
  private:
   void CollectStates(const Context& context, const Ledger& ledger, const Inbox<Inventory>& reports,
-                     bool has_tokenizer);
+                     const std::set<InputReference>& inputs);
   void CollectReplicas(const Context& context, const Membership& membership,
                        const LeaderInboxes& inboxes);
   void EstimateCosts();

@@ -1,5 +1,7 @@
 #include "protocol/storage/file_replicator.h"
 
+#include "protocol/durability/shared_file_rule.h"
+#include "protocol/storage/block_cache.h"
 #include "protocol/storage/shared_files.h"
 #include "store/store.h"
 #include "store/stored_record.h"
@@ -8,201 +10,230 @@ namespace farpipe {
 namespace {
 
 constexpr Duration kListInterval = seconds(5);
-// Control messages wait behind a part, so its size follows the link's rate.
-constexpr Duration kMaxPartDuration = milliseconds(500);
-constexpr uint64_t kMinPartBytes = uint64_t{32} << 10;
-constexpr uint64_t kMaxPartBytes = kMaxFrameHeaderBytes / 2;
+// How long a worker that has join addresses waits for a peer before it records its own inputs.
+constexpr Duration kPeerInputTimeout = seconds(2);
 
-std::map<SharedFileKey, WorkerList> ListHolders(const WorkerList& members) {
-  std::map<SharedFileKey, WorkerList> holders;
-  for (const WorkerInfo* member : members) {
-    for (const SharedFileKey& key : member->shared_files) holders[key].push_back(member);
-  }
-  return holders;
+// No checkpoint has the default step, so the key of a file is never that of a state.
+StateInfo CreateFileInfo(const SharedFileKey& key) {
+  StateInfo info;
+  info.digest = key.digest;
+  return info;
 }
 
-// Returns the first member that adds a site to `holders`, or else a machine, or null.
-const WorkerInfo* FindMirrorTarget(const SharedFileKey& key, const WorkerList& holders,
-                                   const WorkerList& members) {
-  if (IsMirrored(holders, members)) return nullptr;
-  WorkerList candidates = ListWorkingDisks(members);
-  std::erase_if(candidates, [&](const auto* member) { return ContainsValue(holders, member); });
-  std::stable_partition(candidates.begin(), candidates.end(), [&](const auto* member) {
-    return member->stage.value() == key.stage_index;
-  });
-  for (const auto is_sufficient : {IsMirrored, IsOnEnoughMachines}) {
-    if (is_sufficient(holders, members)) continue;
-    for (const WorkerInfo* candidate : candidates) {
-      WorkerList extended = ListWorkingDisks(holders);
-      extended.push_back(candidate);
-      if (extended.size() == 1 || is_sufficient(extended, members)) return candidate;
-    }
-  }
-  return nullptr;
+bool IsLogOf(const SharedFileKey& log, const SharedFileKey& state) {
+  return log.kind == SharedFileKind::kPinnedLog && log.run_index == state.run_index &&
+         log.step == state.step;
 }
 
 }  // namespace
 
-std::set<int64_t> ListUnmirroredAbandonedPins(const WorkerList& members) {
-  std::set<int64_t> steps;
-  for (const auto& [key, holders] : ListHolders(members)) {
-    if (key.kind == SharedFileKind::kPinnedState && !IsMirrored(holders, members)) {
-      steps.insert(key.step);
-    }
-  }
-  return steps;
-}
-
-std::set<int64_t> ListLostAbandonedPins(const Context& context, const WorkerList& members) {
-  std::set<int64_t> steps;
-  const auto holders = ListHolders(members);
-  const RunHistory& history = context.options.history;
-  // Several abandoned lines may have a step of the same number.
-  const auto find_computing_run = [&](int run_index, int64_t step) {
-    return run_index < std::ssize(history) ? FindComputingRun(history, run_index, Step(step))
-                                           : run_index;
-  };
-  for (const Pin& pin : ListActivePins(context.pins.entries())) {
-    if (IsInLine(context.options.history, pin.run_index, Step(pin.step))) continue;
-    std::set<int> stages;
-    for (const auto& [key, workers] : holders) {
-      if (key.kind == SharedFileKind::kPinnedState && key.step == pin.step &&
-          find_computing_run(key.run_index, key.step) ==
-              find_computing_run(pin.run_index, pin.step)) {
-        stages.insert(key.stage_index);
-      }
-    }
-    if (std::ssize(stages) < context.GetStageCount()) steps.insert(pin.step);
-  }
-  return steps;
-}
-
-void FileReplicator::OnRequest(const WorkerName& peer, const SharedFileRequest& request) {
-  if (!files_ || !disk_.IsOpen() || request.max_size_bytes > kMaxPartBytes) return;
-  const auto refuse = [this, peer, key = request.key] {
-    overlay_.Send(peer, SharedFilePart{{key}});
-  };
-  if (disk_.IsHung()) return refuse();
+void FileReplicator::ReadBlock(const SharedFileKey& key, uint64_t offset,
+                               const std::shared_ptr<Buffer<uint8_t>>& buffer,
+                               const std::function<void(bool)>& on_end) {
   disk_.Submit(
-      [this, peer, request](Store& /*store*/) -> Completion {
-        return [this, peer, part = SharedFilePart{request, files_->ReadPart(request)}] {
-          overlay_.Send(peer, part);
-        };
+      [this, key, offset, buffer, on_end](Store& /*store*/) -> Completion {
+        files_->ReadBlock(key, offset, buffer->span());
+        return [on_end] { on_end(true); };
       },
-      [this, refuse](const std::string& error) {
+      [this, on_end](const std::string& error) {
         context_.RecordWarning(error);
-        refuse();
+        RequestRefresh();
+        on_end(false);
       });
 }
 
-// The next attempt follows the next RefreshKeys, or change of the membership.
-void FileReplicator::AbortTransfer() {
-  transfer_.reset();
-  ++failure_count_;
+ObjectReader FileReplicator::OpenFile(const ObjectKey& object) {
+  if (!list_ || object.step != Step(0)) return nullptr;
+  const auto key = std::ranges::find(list_->keys, object.digest, &SharedFileKey::digest);
+  if (key == list_->keys.end()) return nullptr;
+  const auto blocks =
+      std::make_shared<BlockCache>(key->size_bytes, context_.options.GetTransferBlockBytes());
+  const auto next_read_time = std::make_shared<Time>(Time::min());
+  const auto start_read = [this, key = *key, next_read_time](uint64_t offset, const auto& buffer,
+                                                             const auto& on_read) {
+    *next_read_time = Time::max();
+    ReadBlock(key, offset, buffer, [this, next_read_time, on_read](bool has_succeeded) {
+      *next_read_time = has_succeeded ? Time::min() : context_.now + kListInterval;
+      if (has_succeeded) on_read();
+    });
+  };
+  return [this, blocks, next_read_time, start_read](uint64_t offset) {
+    return blocks->ReadPart(offset, context_.now >= *next_read_time, start_read);
+  };
 }
 
-void FileReplicator::OnPart(const WorkerName& peer, const SharedFilePart& part) {
-  if (!transfer_ || is_busy_ || peer != transfer_->source) return;
-  if (part.request == SharedFileRequest{transfer_->request.key}) return AbortTransfer();
-  if (part.request != transfer_->request) return;
-  is_busy_ = true;
-  const bool is_last = part.content.size() < part.request.max_size_bytes;
-  const bool is_fast = context_.now < transfer_->request_time + kMaxPartDuration;
-  SharedFileRequest& next = transfer_->request;
-  next.offset += part.content.size();
-  next.max_size_bytes = std::clamp(is_fast ? 2 * next.max_size_bytes : next.max_size_bytes / 2,
-                                   kMinPartBytes, kMaxPartBytes);
-  transfer_->request_time = Time::min();
-  if (is_last) transfer_.reset();
+void FileReplicator::VerifyNextBlock() {
+  const auto key = std::ranges::find_if(list_.value().keys, [&](const SharedFileKey& candidate) {
+    return candidate.kind == SharedFileKind::kPinnedState &&
+           verified_bytes_[candidate] < candidate.size_bytes;
+  });
+  if (is_verifying_ || key == list_->keys.end()) return;
+  is_verifying_ = true;
+  const uint64_t offset = verified_bytes_[*key];
+  const uint64_t size_bytes =
+      std::min<uint64_t>(context_.options.disk_block_bytes, key->size_bytes - offset);
+  ReadBlock(*key, offset, std::make_shared<Buffer<uint8_t>>(size_bytes),
+            [this, key = *key, end = offset + size_bytes](bool has_succeeded) {
+              is_verifying_ = false;
+              verified_bytes_[key] = has_succeeded ? end : key.size_bytes;
+            });
+}
+
+void FileReplicator::WriteBlock(const SharedFileKey& key,
+                                const std::shared_ptr<StateWrite>& write) {
+  using Status = StateWrite::Status;
+  is_writing_ = has_partial_file_ = true;
+  const uint64_t offset = write->GetAppendedSize() - write->GetQueuedSize();
+  const std::vector<SharedBytes> parts = write->TakeBlock(context_.options.disk_block_bytes);
+  const bool is_last = write->GetAppendedSize() - write->GetQueuedSize() == key.size_bytes;
   disk_.Submit(
-      [this, part, is_last](Store& /*store*/) -> Completion {
+      [this, key, write, offset, parts, is_last](Store& store) -> Completion {
         try {
-          files_->WritePart(part);
+          files_->WriteBlock(store, key, offset, parts);
         } catch (const DamageError& error) {
-          return [this, error] {
-            is_busy_ = false;
-            AbortTransfer();
+          return [this, write, error] {
+            is_writing_ = false;
+            write->Close(Status::kRefused);
             context_.RecordWarning(error.what());
           };
         }
-        return [this, is_last] {
-          is_busy_ = false;
-          if (is_last) next_refresh_time_ = Time::min();
+        return [this, key, write, is_last] {
+          is_writing_ = false;
+          if (!is_last) return;
+          write->Close(Status::kSaved);
+          has_partial_file_ = false;
+          verified_bytes_[key] = key.size_bytes;
+          copy_.reset();
+          RequestRefresh();
         };
       },
-      [this](const std::string& error) {
-        is_busy_ = false;
-        AbortTransfer();
+      [this, write](const std::string& error) {
+        is_writing_ = false;
+        write->Close(Status::kFailed);
         disk_.ReportWriteError(error);
       });
 }
 
-void FileReplicator::RefreshKeys() {
-  is_busy_ = true;
+void FileReplicator::ContinueCopy(StateFetcher& fetcher) {
+  if (!copy_) return;
+  const auto write = fetcher.CopyFile(copy_->source, copy_->key.size_bytes);
+  if (write && !is_writing_ && write->HasBlock(context_.options.GetTransferBlockBytes())) {
+    WriteBlock(copy_->key, write);
+  }
+}
+
+// The settings beside a new worker's token files must not compete with the recorded ones.
+std::shared_ptr<const Dataset> FileReplicator::FindDatasetToRecord() const {
+  const bool has_ready_peer =
+      std::ranges::any_of(overlay_.membership().ListReachable(), [&](const WorkerInfo* worker) {
+        return worker->ready && worker->name != context_.GetName();
+      });
+  const bool is_due =
+      recorded_dataset_ || has_ready_peer || context_.options.join_addresses.empty() ||
+      context_.now >= context_.start_time.value_or(context_.now) + kPeerInputTimeout;
+  return is_due ? context_.options.dataset : nullptr;
+}
+
+void FileReplicator::RefreshList() {
+  is_listing_ = true;
   next_refresh_time_ = context_.now + kListInterval;
-  const auto set_keys = [this](const std::set<SharedFileKey>& keys) {
-    is_busy_ = false;
+  const auto set_list = [this](const SharedFileList& list) {
+    is_listing_ = false;
     membership_version_ = 0;
-    keys_ = keys;
-    overlay_.SetSharedFiles(keys);
+    list_ = list;
+    overlay_.SetSharedFiles(list);
   };
   disk_.Submit(
-      [this, set_keys](Store& store) -> Completion {
+      [this, set_list, inputs = peer_inputs_,
+       dataset = recorded_dataset_](Store& store) -> Completion {
         // Context::pins is still empty after a start.
         const PinSet pins = store.GetRetentionFiles().ReadPins();
-        return std::bind_front(set_keys, files_->ListKeys(pins));
+        return std::bind_front(set_list, files_->ListFiles(pins, inputs, dataset.get()));
       },
-      [this, set_keys](const std::string& error) {
-        set_keys({});
+      [this, set_list](const std::string& error) {
+        set_list({});
         disk_.ReportWriteError(error);
       });
 }
 
-std::optional<FileReplicator::Transfer> FileReplicator::SelectTransfer() {
+std::vector<FileReplicator::Copy> FileReplicator::ListNeededCopies() const {
   const WorkerList& members = overlay_.membership().ListReachable();
   const WorkerInfo* self = overlay_.membership().FindReachable(context_.GetName());
+  const std::set<SharedFileKey>& own_keys = list_.value().keys;
   const auto is_local = [&](const WorkerInfo* worker) {
     return worker->site == context_.options.site && worker->ready && worker->disk_error.empty();
   };
-  for (auto& [key, holders] : ListHolders(members)) {
-    if (keys_->contains(key) || key.kind == SharedFileKind::kPinnedLog) continue;
+  // An input crosses a link once for each site.
+  const auto first_local = std::ranges::find_if(members, is_local);
+  const bool fetches_for_site = first_local == members.end() || *first_local == self;
+  std::map<SharedFileKey, WorkerList> all_holders = ListFileHolders(members);
+  std::vector<Copy> copies;
+  const auto add_copy = [&](const SharedFileKey& key) {
+    WorkerList holders = all_holders.at(key);
     std::erase(holders, self);
-    if (holders.empty()) continue;
-    const size_t local_count =
-        std::stable_partition(holders.begin(), holders.end(), is_local) - holders.begin();
-    SharedFileKey needed = key;
-    if (key.kind == SharedFileKind::kTokenizer) {
-      // It crosses a link once for each site.
-      const auto first_local = std::ranges::find_if(members, is_local);
-      if (local_count == 0 && (first_local == members.end() || *first_local != self)) continue;
-    } else {
-      if (FindMirrorTarget(key, holders, members) != self) continue;
-      const SharedFileKey log{SharedFileKind::kPinnedLog, key.run_index, key.step};
-      if (!keys_->contains(log)) needed = log;
+    if (holders.empty()) return;
+    std::ranges::rotate(
+        holders,
+        holders.begin() + static_cast<int64_t>(context_.options.incarnation % holders.size()));
+    std::ranges::stable_partition(holders, is_local);
+    if (key.kind == SharedFileKind::kInput && !fetches_for_site && !is_local(holders.front()))
+      return;
+    Copy& copy = copies.emplace_back(Copy{key, {CreateFileInfo(key)}});
+    for (const WorkerInfo* holder : holders) copy.source.source_workers.push_back(holder->name);
+  };
+  for (const auto& [key, holders] : all_holders) {
+    if (own_keys.contains(key) || key.kind == SharedFileKind::kPinnedLog) continue;
+    if (key.kind == SharedFileKind::kInput) {
+      if (std::ranges::count(peer_inputs_, key.digest, &InputReference::digest) > 0) add_copy(key);
+    } else if (FindMirrorTarget(key, holders, members) == self) {
+      // A state is listed only together with its commit, so the log comes first.
+      const auto is_log = [&state = key](const SharedFileKey& log) { return IsLogOf(log, state); };
+      const std::set<SharedFileKey>& holder_keys = holders.front()->shared_files.keys;
+      if (std::ranges::any_of(own_keys, is_log)) {
+        add_copy(key);
+      } else if (const auto log = std::ranges::find_if(holder_keys, is_log);
+                 log != holder_keys.end()) {
+        add_copy(*log);
+      }
     }
-    const size_t index = context_.options.incarnation % std::max<size_t>(local_count, 1);
-    return Transfer{holders[(index + failure_count_) % holders.size()]->name,
-                    {needed, 0, kMinPartBytes}};
   }
-  return std::nullopt;
+  return copies;
+}
+
+void FileReplicator::SelectCopy() {
+  const std::vector<Copy> copies = ListNeededCopies();
+  const auto current = std::ranges::find_if(
+      copies, [&](const Copy& copy) { return copy_ && copy.key == copy_->key; });
+  // A long copy of a state does not delay an input.
+  const bool continues = current != copies.end() && (current->key.kind == SharedFileKind::kInput ||
+                                                     copies[0].key.kind != SharedFileKind::kInput);
+  copy_ = continues ? *current : copies.empty() ? std::optional<Copy>() : copies.front();
+  if (continues || !std::exchange(has_partial_file_, false)) return;
+  disk_.Submit(
+      [this](Store& store) -> Completion {
+        files_->DiscardPartialFile(store);
+        return [] {};
+      },
+      [this](const std::string& error) { disk_.ReportWriteError(error); });
 }
 
 void FileReplicator::ReplicateFiles() {
-  if (!files_ || !disk_.IsOpen() || is_busy_) return;
+  if (!files_ || !disk_.IsOpen()) return;
   const Membership& membership = overlay_.membership();
-  if (transfer_ && membership.FindReachable(transfer_->source) == nullptr) transfer_.reset();
-  if (!transfer_) {
-    if (context_.now >= next_refresh_time_) return RefreshKeys();
-    if (!disk_.IsRetryDue() ||
-        std::exchange(membership_version_, membership.GetVersion()) == membership.GetVersion()) {
-      return;
-    }
-    transfer_ = SelectTransfer();
+  const bool has_changed =
+      std::exchange(membership_version_, membership.GetVersion()) != membership.GetVersion();
+  if (has_changed) {
+    std::set<InputReference> inputs = ListHeldInputs(membership.ListReachable());
+    if (std::exchange(peer_inputs_, inputs) != inputs) RequestRefresh();
   }
-  if (transfer_ && context_.now >= transfer_->request_time + kMessageLifetime) {
-    transfer_->request_time = context_.now;
-    overlay_.Send(transfer_->source, transfer_->request);
+  if (recorded_dataset_ != context_.options.dataset) {
+    const auto dataset = FindDatasetToRecord();
+    if (std::exchange(recorded_dataset_, dataset) != dataset) RequestRefresh();
   }
+  if (!is_listing_ && context_.now >= next_refresh_time_) RefreshList();
+  if (is_listing_) return;
+  if (has_changed) SelectCopy();
+  VerifyNextBlock();
 }
 
 }  // namespace farpipe

@@ -1,48 +1,61 @@
 #pragma once
 
-#include "protocol/durability/mirror_rule.h"
 #include "protocol/membership/overlay.h"
 #include "protocol/storage/disk.h"
+#include "protocol/storage/state_fetcher.h"
 
 namespace farpipe {
 
-// The abandoned pinned steps of which one of `members` has a state that is not mirrored.
-std::set<int64_t> ListUnmirroredAbandonedPins(const WorkerList& members);
-// The abandoned pinned steps of which none of `members` has some stage.
-std::set<int64_t> ListLostAbandonedPins(const Context& context, const WorkerList& members);
-
-// Copies the tokenizer to every worker, and mirrors the pins that a rollback has abandoned. Each
-// worker derives from WorkerInfo::shared_files what it must fetch.
+// Copies the run's inputs to every worker, and mirrors the pins that a rollback has abandoned. Each
+// worker derives from WorkerInfo::shared_files what it must fetch. A file travels as a checkpoint's
+// copy does: StateFetcher asks for its digest, and ObjectSender serves it.
 class FileReplicator {
  public:
   FileReplicator(Context& context, Overlay& overlay, Disk& disk)
       : context_(context), overlay_(overlay), disk_(disk) {}
 
   // Whether it is known which files the disk has, or that it has failed.
-  bool IsReady() const { return !files_ || keys_ || !disk_.GetError().empty(); }
-  void OnRequest(const WorkerName& peer, const SharedFileRequest& request);
-  void OnPart(const WorkerName& peer, const SharedFilePart& part);
+  bool IsReady() const { return !files_ || list_ || !disk_.GetError().empty(); }
+  // Lists and verifies the disk's files, and selects the next one to fetch.
   void ReplicateFiles();
+  // Call before each StateFetcher::AddRequests.
+  void ContinueCopy(StateFetcher& fetcher);
+  // Returns null unless `key` names a file on this disk.
+  ObjectReader OpenFile(const ObjectKey& key);
 
  private:
-  struct Transfer {
-    WorkerName source;
-    SharedFileRequest request;
-    Time request_time = Time::min();
+  struct Copy {
+    SharedFileKey key;
+    StateSource source;
   };
 
-  void RefreshKeys();
-  std::optional<Transfer> SelectTransfer();
-  void AbortTransfer();
+  // Null until the other workers have had time to name the inputs that they have recorded.
+  std::shared_ptr<const Dataset> FindDatasetToRecord() const;
+  void RefreshList();
+  void RequestRefresh() { next_refresh_time_ = Time::min(); }
+  void VerifyNextBlock();
+  // Calls `on_end` with whether the read succeeded.
+  void ReadBlock(const SharedFileKey& key, uint64_t offset,
+                 const std::shared_ptr<Buffer<uint8_t>>& buffer,
+                 const std::function<void(bool)>& on_end);
+  void WriteBlock(const SharedFileKey& key, const std::shared_ptr<StateWrite>& write);
+  // Returns the copies that this worker should make, the inputs first.
+  std::vector<Copy> ListNeededCopies() const;
+  void SelectCopy();
 
   Context& context_;
   Overlay& overlay_;
   Disk& disk_;
   const std::shared_ptr<SharedFiles> files_ = context_.options.shared_files;
-  std::optional<std::set<SharedFileKey>> keys_;
-  std::optional<Transfer> transfer_;
-  bool is_busy_ = false;
-  uint64_t failure_count_ = 0;  // Rotates the sources.
+  std::optional<SharedFileList> list_;
+  std::set<InputReference> peer_inputs_;
+  std::shared_ptr<const Dataset> recorded_dataset_;
+  std::optional<Copy> copy_;
+  bool is_listing_ = false;
+  bool is_writing_ = false;
+  bool is_verifying_ = false;
+  bool has_partial_file_ = false;
+  std::map<SharedFileKey, uint64_t> verified_bytes_;  // Of the pinned states.
   uint64_t membership_version_ = 0;
   Time next_refresh_time_ = Time::min();
 };

@@ -48,6 +48,13 @@ void StateFetcher::Copy(const StateSource& source) {
   RequestTransfer(source, true).max_size_bytes = UINT64_MAX;
 }
 
+std::shared_ptr<StateWrite> StateFetcher::CopyFile(const StateSource& source, uint64_t size_bytes) {
+  Transfer& transfer = RequestTransfer(source, true);
+  transfer.is_file = true;
+  transfer.max_size_bytes = size_bytes;
+  return transfer.write;
+}
+
 uint64_t StateFetcher::GetReceivedSize(const ObjectKey& key) const {
   const Transfer* transfer = FindOrNull(transfers_, key);
   return transfer != nullptr ? transfer->GetReceivedSize() : 0;
@@ -70,7 +77,10 @@ void StateFetcher::AppendChunk(const ObjectKey& key, uint64_t object_size,
   }
   if (transfer->GetReceivedSize() == 0) {
     transfer->state_size_bytes = object_size;
-    if (transfer->is_copy) {
+    if (transfer->is_file) {
+      transfer->write = std::make_shared<StateWrite>(CheckpointHeader{{info}, object_size},
+                                                     StateOrigin::kReceived);
+    } else if (transfer->is_copy) {
       transfer->write = checkpoint_manager_.BeginCopy(info, object_size);
     } else {
       transfer->assembly = std::make_shared<StateAssembly>(context_, info.step, object_size);
@@ -100,19 +110,23 @@ void StateFetcher::CheckResult(Transfer& transfer) {
   if (status == Status::kOpen || transfer.is_verified) return;
   if (status == Status::kSaved) {
     transfer.is_verified = true;
-    context_.RecordStateEvent(EventKind::kLoad, info, transfer.source_worker);
+    if (!transfer.is_file)
+      context_.RecordStateEvent(EventKind::kLoad, info, transfer.source_worker);
     return;
   }
   transfer.DiscardChunks();
   if (status != Status::kRefused) return;
-  context_.RecordStateEvent(
-      EventKind::kRefuse, info,
-      fmt::format("the state from {} has another digest", transfer.source_worker));
+  if (!transfer.is_file) {
+    context_.RecordStateEvent(
+        EventKind::kRefuse, info,
+        fmt::format("the state from {} has another digest", transfer.source_worker));
+  }
   transfer.last_progress_time = context_.now - 2 * kMaxSourceWorkerTimeout;
 }
 
 bool StateFetcher::IsAbandoned(const Transfer& transfer) const {
   if (!transfer.write) return !transfer.is_requested;
+  if (transfer.is_file) return transfer.is_verified || !transfer.is_requested;
   return transfer.is_verified || !checkpoint_manager_.IsNeeded(transfer.source.info) ||
          context_.now > transfer.request_time + kPartialCopyLifetime;
 }
@@ -144,13 +158,15 @@ bool StateFetcher::IsFetching() const {
 bool StateFetcher::HasSlowCopy(Stage stage) const {
   const Duration timeout = milliseconds(context_.options.settings.disk_timeout_ms);
   return std::any_of(transfers_.begin(), transfers_.end(), [&](const auto& entry) {
-    return entry.first.stage == stage && entry.second.backlog_duration > timeout;
+    return entry.first.stage == stage && !entry.second.is_file &&
+           entry.second.backlog_duration > timeout;
   });
 }
 
 std::vector<Digest> StateFetcher::ListIncomingStates() const {
   std::vector<Digest> digests;
   for (const auto& [key, transfer] : transfers_) {
+    if (transfer.is_file) continue;
     if (transfer.IsReceived() || context_.now < transfer.last_arrival_time + kMessageLifetime) {
       digests.push_back(transfer.source.info.digest);
     }

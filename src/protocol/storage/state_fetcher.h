@@ -23,6 +23,9 @@ class StateFetcher final : public StateSink {
   // Stores the state if the checkpoint manager needs it. Call it after Fetch, which takes
   // precedence.
   void Copy(const StateSource& source);
+  // The same for a shared file, which `source.info` names by its digest alone. Returns the queue of
+  // its bytes once they have begun to arrive. The caller stores them, and closes the queue.
+  std::shared_ptr<StateWrite> CopyFile(const StateSource& source, uint64_t size_bytes);
   void AddRequests(const ObjectReceiver& receiver, ObjectSources& requests);
   // Whether the replica's own state is arriving from a source worker.
   bool IsFetching() const;
@@ -40,6 +43,7 @@ class StateFetcher final : public StateSink {
   struct Transfer {
     StateSource source;
     bool is_copy = false;
+    bool is_file = false;  // A copy that the checkpoint manager does not store.
     uint64_t max_size_bytes = 0;
     bool is_requested = false;
     Time request_time{};

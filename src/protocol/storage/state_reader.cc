@@ -1,9 +1,11 @@
 #include "protocol/storage/state_reader.h"
 
+#include "protocol/storage/block_cache.h"
+
 namespace farpipe {
 namespace {
 
-class StateReader : public std::enable_shared_from_this<StateReader> {
+class StateReader {
  public:
   StateReader(const Context& context, const Disk& disk, CheckpointManager& checkpoint_manager,
               Digest digest, std::function<SharedBytes()> find_resident)
@@ -17,7 +19,7 @@ class StateReader : public std::enable_shared_from_this<StateReader> {
   bool SelectSource() {
     if (!read_ || read_->has_failed) {
       read_ = checkpoint_manager_.BeginRead(digest_);
-      blocks_.clear();
+      if (read_) blocks_ = std::make_shared<BlockCache>(read_->GetStateSize(), block_bytes_);
     }
     SharedBytes resident = find_resident_();
     if (!resident.empty() || (read_ && disk_.GetError().empty())) resident_ = std::move(resident);
@@ -27,33 +29,14 @@ class StateReader : public std::enable_shared_from_this<StateReader> {
   std::optional<ObjectPart> ReadPart(uint64_t offset) {
     if (!SelectSource()) return std::nullopt;
     if (!resident_.empty()) return GetObjectPart(resident_, offset, block_bytes_);
-    const uint64_t state_size_bytes = read_->GetStateSize();
-    if (offset >= state_size_bytes) return ObjectPart{{}, state_size_bytes};
-    const uint64_t block_offset = offset - offset % block_bytes_;
-    const uint64_t next_offset = block_offset + block_bytes_;
-    std::erase_if(blocks_, [&](const auto& block) {
-      return block.first != block_offset && block.first != next_offset;
-    });
-    RequestBlock(block_offset);
-    RequestBlock(next_offset);
-    const SharedBytes* block = FindOrNull(blocks_, block_offset);
-    if (block == nullptr) return std::nullopt;
-    return ObjectPart{GetObjectPart(*block, offset - block_offset).bytes, state_size_bytes};
+    return blocks_->ReadPart(offset, !read_->is_busy,
+                             [this](uint64_t block_offset, const auto& buffer, auto on_read) {
+                               checkpoint_manager_.ReadBlock(read_, block_offset, buffer,
+                                                             buffer->span(), std::move(on_read));
+                             });
   }
 
  private:
-  void RequestBlock(uint64_t offset) {
-    if (read_->is_busy || offset >= read_->GetStateSize() || blocks_.contains(offset)) return;
-    const auto buffer =
-        std::make_shared<Buffer<uint8_t>>(std::min(block_bytes_, read_->GetStateSize() - offset));
-    checkpoint_manager_.ReadBlock(read_, offset, buffer, buffer->span(),
-                                  [self = weak_from_this(), offset, buffer] {
-                                    if (const auto reader = self.lock()) {
-                                      reader->blocks_[offset] = {buffer, buffer->span()};
-                                    }
-                                  });
-  }
-
   const uint64_t block_bytes_;
   const Disk& disk_;
   CheckpointManager& checkpoint_manager_;
@@ -61,7 +44,7 @@ class StateReader : public std::enable_shared_from_this<StateReader> {
   const std::function<SharedBytes()> find_resident_;
   SharedBytes resident_;
   std::shared_ptr<StateRead> read_;
-  std::map<uint64_t, SharedBytes> blocks_;  // By offset.
+  std::shared_ptr<BlockCache> blocks_;
 };
 
 }  // namespace

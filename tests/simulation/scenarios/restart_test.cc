@@ -99,7 +99,8 @@ TEST(RestartTest, AWorkerRegainsItsRolesOnlyAfterAnAgreedStep) {
   Ledger ledger(context, worker.overlay, disk);
   CheckpointManager checkpoint_manager(context, disk, ledger);
   const StageInboxes inboxes(1, {context, worker.overlay.membership()});
-  ReplicaSet replicas(context, worker.overlay, disk, ledger, checkpoint_manager, inboxes);
+  FileReplicator files(context, worker.overlay, disk);
+  ReplicaSet replicas(context, worker.overlay, disk, ledger, checkpoint_manager, files, inboxes);
   const auto assign_slow_cpu = [&](bool has_slow_cpu) {
     replicas.UpdateReplicas();
     replicas.OnHostingAssignment({.source = "a", .incarnation = 1}, {{Stage(0)}, has_slow_cpu});

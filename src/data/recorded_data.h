@@ -1,0 +1,38 @@
+#pragma once
+
+// Opens the data of an existing run, although its patterns may match other files by now.
+
+#include <functional>
+#include <string>
+#include <vector>
+
+#include "data/dataset.h"
+
+namespace farpipe {
+
+// What is known about the data that the patterns should name.
+struct ExpectedData {
+  std::vector<TokenFileList> file_lists;
+  // Whether a data digest is the expected one. Null if only `file_lists` say so.
+  std::function<bool(Digest)> has_digest;
+};
+
+struct SelectedData {
+  Dataset dataset;
+  std::vector<std::string> notes;  // A sentence for each setting that matches ignored files.
+  // If `dataset` is not the expected data, this names a recorded file that has changed or is
+  // missing, where one is known.
+  std::string mismatch;
+};
+
+// Opens the expected data if the matches of the patterns include it, and otherwise all matches.
+// Without a list, it looks for the files that an earlier release read. Throws as Dataset::Open.
+SelectedData OpenRecordedData(const DataSources& sources, const SamplingSettings& settings,
+                              const ExpectedData& expected);
+
+// Returns the paths of the expected validation files, if a list names them and `patterns` match
+// them. Otherwise returns `patterns`.
+std::vector<std::string> FindValidationFiles(const std::vector<std::string>& patterns,
+                                             const ExpectedData& expected);
+
+}  // namespace farpipe

@@ -1,0 +1,179 @@
+"""Every site can export each run of a history with that run's tokenizer and chat template."""
+
+import json
+import shutil
+
+import pytest
+from fork_helpers import ALL_SNAPSHOTS, fork_directory, train_commits
+from launched_run import (ENDLESS_RUN, FIXED_STAGES, VOCAB_SIZE, check_success, generate_tokens,
+                          run_farpipe, wait_until, write_shard)
+from worker_cluster import FixedAddressGroup
+
+SPECIAL_TOKENS = ["<|endoftext|>", "<|im_start|>", "<|im_end|>"]
+CHAT_TEMPLATE = "{% for m in messages %}<|im_start|>{{ m.content }}<|im_end|>{% endfor %}"
+TEXT_EXPORT = {"chat_template": None, "eos_token_id": 0}
+CHAT_EXPORT = {"chat_template": CHAT_TEMPLATE, "eos_token_id": 2}
+
+
+def write_corpus(directory, seed, end_token_id, settings):
+    """Writes what `prepare` would, and returns the [data] settings."""
+    directory.mkdir()
+    pieces = SPECIAL_TOKENS + [chr(code) for code in range(64, 61 + VOCAB_SIZE)]
+    files = {
+        "tokenizer.json": {
+            "version": "1.0", "decoder": {"type": "Fuse"},
+            "added_tokens": [{"id": index, "content": token, "special": True, "single_word": False,
+                              "lstrip": False, "rstrip": False, "normalized": False}
+                             for index, token in enumerate(SPECIAL_TOKENS)],
+            "model": {"type": "BPE", "merges": [],
+                      "vocab": {piece: index for index, piece in enumerate(pieces)}}},
+        "tokenizer_config.json": {"tokenizer_class": "PreTrainedTokenizerFast",
+                                  "eos_token": SPECIAL_TOKENS[end_token_id], **settings}}
+    (directory / "tokenizer_source").mkdir()
+    for name, content in files.items():
+        for parent in (directory, directory / "tokenizer_source"):
+            (parent / name).write_text(json.dumps(content))
+    (directory / "document_tokens.json").write_text(json.dumps(
+        {"start_token_id": -1, "end_token_id": end_token_id,
+         "parses_special_tokens": bool(settings)}))
+    write_shard(directory / "train.bin", generate_tokens(5000, seed))
+    write_shard(directory / "val.bin", generate_tokens(500, seed + 1))
+    return {"data.train": [str(directory / "train.bin")],
+            "data.validation": [str(directory / "val.bin")]}
+
+
+@pytest.fixture
+def text(run):
+    return write_corpus(run.directory / "text", 10, 0, {})
+
+
+@pytest.fixture
+def chats(run):
+    return write_corpus(run.directory / "chats", 20, 2, {"chat_template": CHAT_TEMPLATE})
+
+
+@pytest.fixture
+def group(run, text):
+    """With fixed stages, a worker of stage 1 never opens the data."""
+    group = FixedAddressGroup(run, {**text, **ENDLESS_RUN, **FIXED_STAGES, **ALL_SNAPSHOTS})
+    group.start("a", 0, join="ab")
+    group.start("b", 1, join="ab", site="west")
+    group.wait_for_step("b", 12)
+    return group
+
+
+def run_export(run, *arguments):
+    shutil.rmtree(run.directory / "model", ignore_errors=True)
+    return run_farpipe("export", *arguments, "--output", run.directory / "model")
+
+
+def describe_export(run, *arguments):
+    assert not check_success(run_export(run, *arguments)).stderr
+    model = run.directory / "model"
+    end_ids = json.loads((model / "config.json").read_text())["eos_token_id"]
+    return {"chat_template": json.loads((model / "tokenizer_config.json").read_text())
+            .get("chat_template"), "eos_token_id": end_ids[0] if type(end_ids) is list else end_ids}
+
+
+def find_chat_object(directory):
+    return next((path for path in directory.glob("inputs/" + "?" * 32)
+                 if CHAT_TEMPLATE.encode() in path.read_bytes()), None)
+
+
+def flip_bit(path):
+    content = bytearray(path.read_bytes())
+    content[len(content) // 2] ^= 1
+    path.write_bytes(content)
+
+
+def finish_run(group, name):
+    """Ends the run a few steps later."""
+    group.fork(name, {"training.steps": len(group.read_commits(name)) + 300})
+    assert set(group.wait_for_exit()) == {0}
+
+
+@pytest.mark.sanitized
+def test_site_without_data_exports_the_template_of_each_run(run, group, chats):
+    group.fork("a", {**chats, "training.steps": 20}, "--fork-at", 10)
+    assert group.wait_for_exit() == [0, 0]
+    assert "each of the sites east, west" in group.read_log("b").splitlines()[-1]
+    for name in "ab":
+        assert describe_export(run, group.get_directory(name)) == CHAT_EXPORT
+        assert describe_export(run, group.get_directory(name), "--step", 10) == TEXT_EXPORT
+
+
+def test_site_that_missed_the_fork_gets_the_template(run, group, chats):
+    group.start("c", 1)
+    group.wait_for_status("a", lambda status: any(
+        worker["name"] == "c" and worker["state"] in ("computing", "standby")
+        for worker in status["workers"]), "c is current")
+    group.kill("b")
+    step = group.fork("a", chats)
+    group.wait_for_step("a", step + 5)
+    group.start("b", 1, site="west")
+    group.wait_for_step("b", step + 5)
+    finish_run(group, "a")
+    assert describe_export(run, group.get_directory("b")) == CHAT_EXPORT
+
+
+def test_rollback_restores_the_earlier_template(run, group, text, chats):
+    group.fork("a", chats, "--fork-at", 10)
+    wait_until(lambda: find_chat_object(group.get_directory("b")), "b has the chats' tokenizer")
+    group.fork("a", {**text, "training.steps": 12}, "--fork-at", 5)
+    assert group.wait_for_exit() == [0, 0]
+    assert describe_export(run, group.get_directory("b")) == TEXT_EXPORT
+
+
+def test_template_outlasts_every_machine(run, group, text, chats):
+    group.fork("a", chats, "--fork-at", 10)
+    group.wait_for_step("b", 16)
+    group.fork("a", text, "--fork-at", 15)
+    shutil.rmtree(run.directory / "chats")
+    for new_name, stage, site in [("c", 0, "east"), ("d", 1, "west")]:
+        group.start(new_name, stage, site=site)
+    for name in "cd":
+        group.wait_for_step(name, len(group.read_commits("a")) + 10)
+        wait_until(lambda: find_chat_object(group.get_directory(name)), f"{name} has the template")
+    group.kill("a", "b")
+    finish_run(group, "c")
+    for name in "cd":
+        assert describe_export(run, group.get_directory(name)) == CHAT_EXPORT
+
+
+def test_damaged_copy_is_fetched_again(run, group, chats):
+    group.fork("a", chats)
+    path = wait_until(lambda: find_chat_object(group.get_directory("b")), "b has the template")
+    expected_content = path.read_bytes()
+    group.kill("b")
+    flip_bit(path)
+    shutil.rmtree(group.get_directory("b") / "tokenizer")
+    group.start("b", 1, site="west")
+    wait_until(lambda: path.read_bytes() == expected_content, "b has repaired its copy")
+
+
+@pytest.mark.parametrize("damage", ["flipped_bit", "no_object", "no_reference"])
+def test_export_names_a_lost_tokenizer(run, text, chats, damage):
+    run.configure([], {**text, "training.steps": 5})
+    train_commits(run)
+    directory = run.directory / "train"
+    fork_directory(directory, settings={**chats, "training.steps": 7})
+    train_commits(run)
+    (run.directory / "chats").rename(run.directory / "moved")
+    shutil.rmtree(directory / "tokenizer")
+    path = find_chat_object(directory)
+    if damage == "flipped_bit":
+        flip_bit(path)
+    elif damage == "no_object":
+        path.unlink()
+    else:
+        next(directory.glob(f"inputs/tokenizer-*-{path.name}")).unlink()
+    result = run_export(run, directory)
+    assert result.returncode == 1 and not (run.directory / "model").exists()
+    assert ("inputs/tokenizer-" if damage == "no_reference" else path.name) in result.stderr
+    assert describe_export(run, directory, "--step", 5) == TEXT_EXPORT
+    assert describe_export(run, directory, "--tokenizer",
+                           run.directory / "moved/tokenizer.json") == CHAT_EXPORT
+    (run.directory / "moved").rename(run.directory / "chats")
+    train_commits(run)
+    (run.directory / "chats").rename(run.directory / "moved")
+    assert describe_export(run, directory) == CHAT_EXPORT
