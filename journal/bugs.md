@@ -211,6 +211,7 @@ Each fixed or attempted bug has a file `bug-ID-*.md`, which also names the limit
 |S103|fixed|P74|`verify` reports the store of an earlier fork as another run|
 |S106|fixed|P52, P65|`stop` through a new worker names step 0 if the start outlasts the disk timeout|
 |M204|fixed|P35|Nothing deletes the checkpoints of abandoned runs, or counts them in the disk check|
+|M200|fixed|P94|Tokenizers are replicated by presence, so a site without data exports no chat template after a fork|
 |S202|fixed|P65|A container's own boot ID hides its worker from `status DIR`. Where the container hides the host, `--machine` is needed|
 |S117|fixed|P120|`plan --max-ratio` fails for a subspace export of ratio 2|
 |S118|fixed|P120|`plan --max-loss-gap` proposes settings without an estimate|
@@ -271,6 +272,8 @@ Each fixed or attempted bug has a file `bug-ID-*.md`, which also names the limit
 |T200|fixed|P90|Initial weights lose their anchors after a resize, changed projectors are ignored, and transformers 5 trains them|
 |T201|fixed|P78|A URL names a local directory|
 |T203|fixed|P78|`prepare` reads the deleted rows of a table with a transaction log|
+|T202|fixed|P150|`**` in a data pattern matches one level|
+|T206|fixed|P56|One more shard makes stage-0 workers fail, and a fork to it reads all data again|
 |T204|fixed|P81|After a gap in the added IDs, documents end with another token than the library reads|
 |T205|partly fixed|P94|llama.cpp adds a space to every prompt, and transformers calls large tokenizers incorrect. `qwen2` and `qwen3` exports with a trained tokenizer still need an option in llama.cpp|
 |T207|fixed|P95|`export` fails on a new ext4 volume and without `rename`, and `prepare` on `lost+found`|
