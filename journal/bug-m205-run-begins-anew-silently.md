@@ -11,7 +11,7 @@ replacement said that the run had diverged before its first commit, and advised 
 `--resume-only` refuses such a start. An alert was rejected: every legitimate new run would have been unhealthy.
 A worker whose checkpoints are behind the commits of its peers gives advice that keeps their history.
 
-**Limits.** The notice is in memory, so a worker's restart ends it there.
+**Limits.** The notice is in memory, so a worker's restart ends it there. A replacement without a checkpoint names no step to roll back to.
 
 **Tests.** `test_a_start_after_the_loss_of_every_machine_says_so`, `test_a_replacement_of_a_diverged_run_does_not_advise_another_run`,
 `test_empty_workers_start_no_run` and `NewRunTest`.

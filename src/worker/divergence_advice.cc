@@ -30,16 +30,14 @@ std::string AddWorkerRecoveryAdvice(const std::string& failure, const WorkerOpti
     return AddRecoveryAdvice(failure, options.config, options.state_directory,
                              /*has_all_stages=*/false, GetForkTarget(options));
   }
-  const std::string override_line = fmt::format(
-      "optimizer.learning_rate={}", options.config.definition.optimizer.learning_rate / 2);
   return fmt::format(
       "{}\nThe run diverged{}. This worker has not caught up, so the others hold its history: keep "
       "their state directories. Start all workers with --paused, and run the command that a "
       "current "
-      "worker has printed, or this one with a retained STEP from before the loss rose:\n  {} "
-      "--fork-at STEP",
+      "worker has printed, or this one with a retained STEP from before the loss rose and a lower "
+      "RATE:\n  {} --fork-at STEP --set optimizer.learning_rate=RATE",
       failure, run_step > Step(0) ? fmt::format(" after it had committed step {}", run_step) : "",
-      FormatForkCommand(GetForkTarget(options), std::nullopt, {override_line}));
+      FormatForkCommand(GetForkTarget(options), std::nullopt, {}));
 }
 
 }  // namespace farpipe

@@ -96,13 +96,14 @@ def test_a_start_after_the_loss_of_every_machine_says_so(run):
     assert "began anew at step 0" in group.query("status", "a").stdout
 
 
-def test_a_replacement_of_a_diverged_run_does_not_advise_another_run(run):
+def test_a_replacement_of_a_diverged_run_does_not_advise_another_run(run, faults):
     group = FixedAddressGroup(run, SETTINGS, names="ac")
     group.start_workers(STORED_STAGES)
     group.wait_for_step("b", 12)
     group.query("fork", "a", "--set=optimizer.learning_rate=1e30")
     assert group.wait_for_exit() == [1, 1]
     # The run fails again once b is back. Worker c has then saved no step.
+    faults.set_rules("write c/checkpoints/ errno 28")
     group.start("a", 0)
     group.start("c", 0)
     group.wait_for_log("c", "Joined run")
@@ -110,7 +111,7 @@ def test_a_replacement_of_a_diverged_run_does_not_advise_another_run(run):
     assert group.wait_for_exit() == [1, 1, 1]
     log = group.read_log("c")
     assert "The run diverged" in log and "start another" not in log
-    assert "--paused" in log
+    assert "the others hold its history" in log and "--paused" in log
 
 
 @pytest.mark.parametrize("seed", range(2))
