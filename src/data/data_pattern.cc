@@ -128,6 +128,14 @@ std::vector<std::string> ExpandPattern(const std::string& pattern) {
   return paths;
 }
 
+std::vector<std::string> ExpandPatterns(const std::vector<std::string>& patterns) {
+  std::vector<std::string> paths;
+  for (const std::string& pattern : patterns) {
+    std::ranges::move(ExpandPattern(pattern), std::back_inserter(paths));
+  }
+  return paths;
+}
+
 std::string GetLegacyPattern(std::string pattern) {
   for (size_t index = pattern.find(kAnyDepth); index != std::string::npos;
        index = pattern.find(kAnyDepth, index + 1)) {

@@ -11,6 +11,8 @@ namespace farpipe {
 // The component `**` matches any number of directories, and as the last one every file below them.
 // Like `*`, it skips hidden names. It follows symbolic links, and visits each directory once.
 std::vector<std::string> ExpandPattern(const std::string& pattern);
+// Concatenates the results for each pattern.
+std::vector<std::string> ExpandPatterns(const std::vector<std::string>& patterns);
 
 // Returns `pattern` with the meaning that it had up to release 0.3.1, where `**` was `*`.
 std::string GetLegacyPattern(std::string pattern);

@@ -144,11 +144,7 @@ FileSelection MatchDataFiles(const DataSources& sources) {
     selection.push_back({"data.train", sources.train_patterns});
   }
   selection.push_back({"data.validation", sources.validation_patterns});
-  for (SourcePaths& source : selection) {
-    for (const std::string& pattern : source.patterns) {
-      std::ranges::move(ExpandPattern(pattern), std::back_inserter(source.paths));
-    }
-  }
+  for (SourcePaths& source : selection) source.paths = ExpandPatterns(source.patterns);
   return selection;
 }
 

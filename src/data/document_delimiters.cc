@@ -3,6 +3,7 @@
 #include <limits>
 #include <nlohmann/json.hpp>
 
+#include "data/data_pattern.h"
 #include "data/document_tokens.h"
 #include "data/shard_sequence.h"
 #include "data/tokenizer_merge.h"
@@ -39,8 +40,8 @@ bool IsTextSeparator(const TokenizerFile& file, int32_t id, bool is_confirmed) {
 
 DocumentDelimiters FindDocumentDelimiters(const std::vector<std::string>& train_patterns,
                                           const std::vector<std::string>& validation_patterns) {
-  std::vector<Shard> shards = ShardSequence(train_patterns).shards();
-  const ShardSequence validation(validation_patterns);
+  std::vector<Shard> shards = ShardSequence(ExpandPatterns(train_patterns)).shards();
+  const ShardSequence validation(ExpandPatterns(validation_patterns));
   shards.insert(shards.end(), validation.shards().begin(), validation.shards().end());
   const DataTokenizer data = IdentifyTokenizer(shards, std::numeric_limits<int>::max());
   if (!data.identity || data.identity->end_of_document_id < 0) return {};

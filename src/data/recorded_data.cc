@@ -152,10 +152,7 @@ SelectedData OpenRecordedData(const DataSources& sources, const SamplingSettings
 
 std::vector<std::string> FindValidationFiles(const std::vector<std::string>& patterns,
                                              const ExpectedData& expected) {
-  std::vector<std::string> matches;
-  for (const std::string& pattern : patterns) {
-    std::ranges::move(ExpandPattern(pattern), std::back_inserter(matches));
-  }
+  const std::vector<std::string> matches = ExpandPatterns(patterns);
   for (const TokenFileList& list : expected.file_lists) {
     if (!expected.has_digest(list.data_digest)) continue;
     std::string mismatch;
