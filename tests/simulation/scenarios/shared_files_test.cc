@@ -108,7 +108,7 @@ class SharedFilesTest : public testing::TestWithParam<uint64_t> {
         3600s);
   }
 
-  std::shared_ptr<const Oracle> oracle_;
+  std::optional<Oracle> oracle_;
   std::map<WorkerName, std::shared_ptr<FakeSharedFiles>> files_;
   std::optional<Cluster> cluster_;
 };
