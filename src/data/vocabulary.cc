@@ -15,7 +15,9 @@ void RenumberAddedTokens(nlohmann::json& rules) {
   for (size_t id = 0; entries.is_array() && id < entries.size(); ++id) ids[entries[id].at(0)] = id;
   size_t next_id = entries.size();
   auto& tokens = rules["added_tokens"].get_ref<nlohmann::json::array_t&>();
-  std::erase_if(tokens, [](const nlohmann::json& token) { return token.at("content") == ""; });
+  std::erase_if(tokens, [](const nlohmann::json& token) {
+    return token.at("content").get<std::string>().empty();
+  });
   for (nlohmann::json& token : tokens) {
     const std::string text = token.at("content");
     if (entries.contains(text)) {
