@@ -10,6 +10,7 @@
 #include "cli/target_options.h"
 #include "client/live_fork.h"
 #include "fork/directory_fork.h"
+#include "fork/fork_copy.h"
 #include "store/state_directories.h"
 
 namespace farpipe {
@@ -24,6 +25,7 @@ constexpr std::chrono::milliseconds kLockPollInterval{50};
 struct ForkOptions {
   TargetOptions target;
   std::string config_path;
+  std::string output_directory;
   ForkRequest request;
 };
 
@@ -76,8 +78,14 @@ ForkResult ForkOutputDirectory(const TargetOptions& target, const ForkRequest& r
 }
 
 // A state directory is never forked by itself: the other workers may have later commits or forks.
-ForkResult ForkRun(const TargetOptions& target, const ForkRequest& request) {
+ForkResult ForkRun(const ForkOptions& options, const ForkRequest& request) {
+  const TargetOptions& target = options.target;
   const fs::path& directory = request.record_directory;
+  if (!options.output_directory.empty()) {
+    if (directory.empty())
+      throw Error("--output needs a directory as TARGET, got {}", target.target);
+    return CopyFork(request, options.output_directory);
+  }
   if (directory.empty()) return ForkWorkers(target, request);
   if (IsOutputDirectory(directory)) return ForkOutputDirectory(target, request);
   const fs::path parent = fs::canonical(directory).parent_path();
@@ -96,13 +104,14 @@ void PrintResult(const ForkResult& result, const ForkRequest& request) {
   fmt::print("{}\n", DescribeFork(result.history));
   fmt::print("{}", result.expiring_steps);
   if (result.is_repeated) {
-    fmt::print("It is the current run already, so no fork was made; --force makes another.\n");
+    fmt::print("It is the current run already, so no fork was made.\n");
   } else if (result.worker_count > 0) {
     fmt::print("{} workers {}\n", result.worker_count,
                request.is_dry_run ? "can run it. Nothing was changed." : "have switched to it.");
   } else {
-    fmt::print("{}\n", request.is_dry_run ? "Nothing was changed."
-                                          : "The command that ran its parent now continues it.");
+    fmt::print("{}\n", request.is_dry_run
+                           ? "Nothing was changed."
+                           : "The next `train` or `launch` in its directory continues it.");
   }
   if (result.absent_workers.empty()) return;
   fmt::print("These did not answer, and follow unchecked when they reach the others: {}.\n",
@@ -129,16 +138,21 @@ void AddForkCommand(CLI::App& app) {
   command.add_option("CONFIG", options->config_path, "A TOML configuration for the fork");
   AddSetOption(command, request.overrides);
   CLI::Option* const step_option = AddForkStepOption(command, request.step);
-  command.add_option("--run", request.run, "The run whose step --fork-at names")
+  command.add_option("--run", request.run, kRunOptionHelp)
       ->type_name("ID|INDEX")
       ->needs(step_option);
+  command
+      .add_option("--output", options->output_directory,
+                  "Leaves TARGET unchanged, and makes an independent run in this empty directory")
+      ->type_name("DIR")
+      ->check([](const std::string& path) { return path.empty() ? "must name a directory" : ""; });
   command.add_flag("--force", request.is_forced,
                    "Repeats a fork that has taken effect, or forks a minority of paused workers");
   command.add_flag("--dry-run", request.is_dry_run,
                    "Checks and describes the fork, and changes nothing");
   command.callback([options] {
     const ForkRequest complete_request = CreateRequest(*options);
-    PrintResult(ForkRun(options->target, complete_request), complete_request);
+    PrintResult(ForkRun(*options, complete_request), complete_request);
   });
 }
 

@@ -70,6 +70,7 @@ class ClusterFork {
     }
     // The first round finds every error, and reads the data, while the run continues.
     const RunCommit checked_commit = SelectCheckedCommit();
+    CheckHistoryIsKnown();
     if (!request_.step) CheckLastCommitIsKnown();
     const RunHistory history = history_;
     if (!request_.file_config.data.train.empty() ||
@@ -83,7 +84,7 @@ class ClusterFork {
     if (result_.is_repeated) {
       WaitUntilSwitched();  // The workers that have the fork pass it on.
     } else if (!request_.is_dry_run) {
-      const RunCommit commit = SelectLeasedCommit();
+      const RunCommit commit = SelectLeasedCommit(checked_commit);
       if (!HasSameRuns(history_, history)) throw Error("another fork was made in the meantime");
       plan.AppendFork(commit, last_step_, result_);
       SwitchWorkers();
@@ -112,17 +113,40 @@ class ClusterFork {
     return ParseTokenFileLists(record);
   }
 
-  // A restarted worker knows only its own log until it reaches every stage or times a step.
-  void CheckLastCommitIsKnown() const {
+  // A restarted or paused worker knows only its own log until it reaches every stage or times a
+  // step.
+  bool MayBeStale() const {
     const auto is_current = [](const RunLocator::Contact& contact) {
       return contact.status.step_seconds ||
              std::ranges::count(contact.status.run.stages, WorkerName(), &StageStatus::leader) == 0;
     };
-    if (result_.absent_workers.empty() || std::ranges::any_of(contacts_, is_current)) return;
+    return !result_.absent_workers.empty() && std::ranges::none_of(contacts_, is_current);
+  }
+
+  // Two majorities share a worker, so a second fork of paused workers always extends the first.
+  // An empty replacement knows only what its peers have told it, and does not count.
+  void CheckHistoryIsKnown() const {
+    const bool has_paused_worker = std::ranges::any_of(contacts_, [](const auto& contact) {
+      return std::ranges::count(contact.status.run.workers, kPausedState, &WorkerStatus::state) > 0;
+    });
+    if (!has_paused_worker || !MayBeStale() || request_.is_forced ||
+        holder_count_ > std::ssize(result_.absent_workers)) {
+      return;
+    }
     throw Error(
-        "the workers that answer have not reached every stage since their start, and {} may have "
-        "later commits; name a running worker too, or choose the step with --fork-at",
-        fmt::join(result_.absent_workers, ", "));
+        "only {} of the workers that answer hold checkpoints of the run, and {} may have a later "
+        "fork, so this one could split the run. Start more workers with --paused. If those are "
+        "retired, add --force and --fork-at STEP; the last commit here is step {}",
+        holder_count_, fmt::join(result_.absent_workers, ", "), last_step_);
+  }
+
+  void CheckLastCommitIsKnown() const {
+    if (!MayBeStale()) return;
+    throw Error(
+        "the workers that answer are paused or have not reached every stage since their start, and "
+        "{} may have later commits than step {}; name or start those too, or choose the step with "
+        "--fork-at",
+        fmt::join(result_.absent_workers, ", "), last_step_);
   }
 
   void CheckWorkers(const DataTokenizer& tokenizer) {
@@ -158,8 +182,8 @@ class ClusterFork {
     }
   }
 
-  // Also sets `history_` and `last_step_`. Throws Error if the workers belong to rival forks, or if
-  // one is stopping.
+  // Also sets `history_`, `last_step_` and `holder_count_`. Throws Error if the workers belong to
+  // conflicting forks, or if one is stopping.
   std::vector<CheckpointInventory> CollectInventories(bool delays_stop) {
     std::vector<ForkInventory> replies;
     QueryWorkers([&](const WorkerRoute& route) {
@@ -176,6 +200,9 @@ class ClusterFork {
       if (reply.history.size() > 1) MergeRunHistory(inventories.back().history, reply.history);
     }
     if (history_.empty()) throw Error("no worker that answers has joined a run");
+    holder_count_ = std::ranges::count_if(inventories, [](const CheckpointInventory& inventory) {
+      return !inventory.states.empty();
+    });
     last_step_ = std::max(history_.back().fork_step,
                           RetainedCommits(inventories, /*requires_all_stages=*/true).last_step());
     for (const ForkInventory& reply : replies) {
@@ -191,14 +218,12 @@ class ClusterFork {
   RunCommit SelectCheckedCommit() {
     std::vector<CheckpointInventory> inventories = CollectInventories(/*delays_stop=*/false);
     if (request_.step) {
-      return SelectForkCommit(request_, history_,
-                              RetainedCommits(inventories, /*requires_all_stages=*/true),
-                              last_step_);
+      return SelectForkCommit(request_, StepCatalog(inventories), last_step_);
     }
     const Step step = last_step_;
     inventories = CollectInventories(/*delays_stop=*/false);
     RunCommit commit =
-        RetainedCommits(inventories, /*requires_all_stages=*/false).SelectCommit(std::nullopt);
+        RetainedCommits(inventories, /*requires_all_stages=*/false).GetNewestCommit();
     for (Stage stage; stage.value() < std::ssize(commit.record.state_digests); ++stage) {
       const auto holds_stage = [&](const CheckpointInventory& inventory) {
         return std::ranges::any_of(inventory.states, [&](const StateInfo& state) {
@@ -225,14 +250,16 @@ class ClusterFork {
   }
 
   // The workers keep the result until they have switched.
-  RunCommit SelectLeasedCommit() {
+  RunCommit SelectLeasedCommit(const RunCommit& checked_commit) {
     QueryWorkers([&](const WorkerRoute& route) { lease_.Acquire(route); });
     CollectInventories(/*delays_stop=*/false);
     const Step step = request_.step.value_or(last_step_);
     QueryWorkers([&](const WorkerRoute& route) { lease_.RenewForFork(route, step); });
-    const RetainedCommits commits(CollectInventories(/*delays_stop=*/true),
-                                  /*requires_all_stages=*/true);
-    return SelectForkCommit(request_, history_, commits, step);
+    const StepCatalog catalog(CollectInventories(/*delays_stop=*/true));
+    // The notes about the step were printed in the first round.
+    ForkRequest request = request_;
+    request.run = std::to_string(checked_commit.run_index);
+    return SelectForkCommit(request, catalog, step);
   }
 
   void SwitchWorkers() {
@@ -315,8 +342,9 @@ class ClusterFork {
   ThreadPool pool_{kMaxConcurrentQueries};
   std::mutex mutex_;
   std::map<WorkerName, WorkerRoute> routes_;
-  Step last_step_;      // The last commit that any worker has named.
-  RunHistory history_;  // The newest of any worker.
+  Step last_step_;            // The last commit that any worker has named.
+  RunHistory history_;        // The newest of any worker.
+  int64_t holder_count_ = 0;  // Of the workers that answer, and hold any checkpoint.
   ForkResult result_;
 };
 

@@ -85,11 +85,12 @@ void CheckClusterCanResume(const ClusterConfig& cluster, const fs::path& output_
   if (!fs::exists(workers_directory) || cluster.workers.empty()) return;
   const bool has_new_worker = !std::ranges::all_of(cluster.workers, has_directory);
   const size_t directory_count = GetPosixFileSystem().ListDirectory(workers_directory).size();
+  if (directory_count == 0) return;
   if (!has_new_worker && directory_count == cluster.workers.size()) return;
   CommitRecord record;
   try {
     record = RetainedCommits(ReadInventories(output_directory), /*requires_all_stages=*/true)
-                 .SelectCommit(std::nullopt)
+                 .GetNewestCommit()
                  .record;
   } catch (const Error&) {
     return;  // The earlier workers could not resume either.

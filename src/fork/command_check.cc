@@ -88,13 +88,13 @@ std::string DescribeRefusal(const CommandCheck& check, const RunHistory& history
       FormatForkCommand(target, std::nullopt, overrides));
 }
 
-std::string DescribeRetiredInt8(const ForkTarget& target) {
+std::string DescribeRetiredInt8(const ForkTarget& target, std::vector<std::string> overrides) {
+  overrides.push_back(fmt::format("training.int8_version={}", kInt8Version));
   return fmt::format(
       "the run has training.int8_version = 1, the arithmetic of release 0.2.0, whose biased "
       "rounding lets the attention scores grow without bound. To continue from its last commit "
       "with the current arithmetic, run this first:\n  {}",
-      FormatForkCommand(target, std::nullopt,
-                        {fmt::format("training.int8_version={}", kInt8Version)}));
+      FormatForkCommand(target, std::nullopt, overrides));
 }
 
 }  // namespace farpipe

@@ -44,7 +44,7 @@ std::string DescribeRefusal(const CommandCheck& check, const RunHistory& history
                             const ForkTarget& target);
 
 // Returns why an unfinished run with RunDefinition::HasRetiredInt8 does not continue. The last line
-// is the command of the fork.
-std::string DescribeRetiredInt8(const ForkTarget& target);
+// is the command of the fork, which also has `overrides`.
+std::string DescribeRetiredInt8(const ForkTarget& target, std::vector<std::string> overrides = {});
 
 }  // namespace farpipe

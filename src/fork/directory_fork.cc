@@ -2,6 +2,7 @@
 
 #include "fork/history_repair.h"
 #include "fork/legacy_definition.h"
+#include "fork/retained_commits.h"
 #include "fork/run_selection.h"
 #include "fork/stored_mixtures.h"
 #include "stage/run_inputs.h"
@@ -28,7 +29,18 @@ RunHistory ReadForkableHistory(const ForkRequest& request) {
   return history;
 }
 
-// The data must suit the fork's settings. If its files have moved, the next start checks that.
+}  // namespace
+
+DirectoryCommit SelectDirectoryCommit(const ForkRequest& request) {
+  const RunHistory history = ReadForkableHistory(request);
+  std::vector<CheckpointInventory> inventories = ReadInventories(request.record_directory);
+  if (history.size() > 1) inventories.push_back({.history = history});  // All may lack a fork.
+  const Step last_step =
+      std::max(RetainedCommits(inventories, /*requires_all_stages=*/true).last_step(),
+               history.back().fork_step);
+  return {history, SelectForkCommit(request, StepCatalog(inventories), last_step), last_step};
+}
+
 void CheckForkData(const RunHistory& history, const fs::path& directory) {
   const RunRecord& fork = history.back();
   Config config{.data = ReadOverrides(fork.data_overrides).data};
@@ -37,8 +49,6 @@ void CheckForkData(const RunHistory& history, const fs::path& directory) {
     return;
   OpenRunInputs(FollowHistory(config, history), directory);
 }
-
-}  // namespace
 
 bool IsOutputDirectory(const fs::path& directory) {
   // Workers that were started by hand may have their directories in a `workers` too.
@@ -60,12 +70,7 @@ ForkResult ForkDirectory(const ForkRequest& request) {
   for (const fs::path& directory : directories)
     locks.push_back(file_system.LockDirectory(directory));
 
-  const RunHistory history = ReadForkableHistory(request);
-  std::vector<CheckpointInventory> inventories = ReadInventories(output_directory);
-  if (history.size() > 1) inventories.push_back({.history = history});  // All may lack a fork.
-  const RetainedCommits commits(inventories, /*requires_all_stages=*/true);
-  const Step last_step = std::max(commits.last_step(), history.back().fork_step);
-  const RunCommit& commit = SelectForkCommit(request, history, commits, last_step);
+  const auto [history, commit, last_step] = SelectDirectoryCommit(request);
   ForkResult result;
   const ForkPlan plan(request, history, commit);
   plan.AppendFork(commit, last_step, result);

@@ -10,6 +10,19 @@ namespace farpipe {
 
 bool IsOutputDirectory(const std::filesystem::path& directory);
 
+struct DirectoryCommit {
+  RunHistory history;
+  RunCommit commit;
+  Step last_step;  // Of the current run.
+};
+
+// Reads the commit that `request` names in its `record_directory`. Needs no lock. Throws Error.
+DirectoryCommit SelectDirectoryCommit(const ForkRequest& request);
+
+// Throws Error if the data of the last fork of `history` does not suit its settings. If the files
+// that `directory` records have moved, the next start checks that.
+void CheckForkData(const RunHistory& history, const std::filesystem::path& directory);
+
 // Forks the run in `request.record_directory`. Throws DirectoryInUseError if a process holds that
 // or one of its state directories, and Error for a fork that is refused; the history is then
 // unchanged. The first record that it writes commits the fork: after a crash, the next start or

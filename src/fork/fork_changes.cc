@@ -95,7 +95,11 @@ class ChangeSelector {
   }
 
   DataConfig FindBaseData() const {
-    return FindRunData(history_, changes_.base_index, request_.record_directory);
+    const DataConfig data = FindRunData(history_, changes_.base_index, request_.record_directory);
+    if (!data.train.empty() || !HasSameData(history_[changes_.base_index], history_.back()))
+      return data;
+    // The files that --set replaces may have changed.
+    return ListDataCandidates(request_.record_directory, {}, changes_.base_index).front();
   }
 
   RunInputs OpenRecordedFiles(const Config& config) const {
@@ -213,19 +217,25 @@ void CheckForkTokenizer(const RunHistory& history, const DataTokenizer& tokenize
 DataConfig FindRunData(const RunHistory& history, int run_index,
                        const std::filesystem::path& directory) {
   const RunRecord& run = history.at(run_index);
-  std::vector<DataConfig> candidates;
-  if (!directory.empty()) candidates = ListDataCandidates(directory, {}, run_index);
+  std::vector<DataConfig> candidates = ListDataCandidates(directory, {}, run_index);
   candidates.insert(candidates.begin(), ReadOverrides(run.data_overrides).data);
   std::erase_if(candidates, [](const DataConfig& data) { return data.train.empty(); });
-  if (candidates.size() < 2) return candidates.empty() ? DataConfig() : candidates.front();
+  std::optional<DataConfig> unreadable;
   for (const DataConfig& data : candidates) {
     try {
       if (HasData(run, IdentifyData({.data = data}, {run}, directory).digest)) return data;
     } catch (const Error&) {
-      continue;
+      if (!unreadable) unreadable = data;
     }
   }
-  return candidates.front();
+  return unreadable.value_or(DataConfig());
+}
+
+std::vector<std::string> ListRunDataOverrides(const RunHistory& history, int run_index,
+                                              const std::filesystem::path& directory) {
+  const DataConfig data = FindRunData(history, run_index, directory);
+  if (data.train.empty()) return {"data.train=PATTERNS", "data.validation=PATTERNS"};
+  return ListDataSettings({.data = data});
 }
 
 ForkChanges SelectForkChanges(const ForkRequest& request, const RunHistory& history,

@@ -43,9 +43,12 @@ DataIdentity IdentifyData(Config config, const RunHistory& history,
                           const std::filesystem::path& record_directory);
 
 // Returns the [data] table of the run at `run_index`, as `history` or `directory` records it, or an
-// empty one. It prefers paths that still hold that run's data.
+// empty one. Paths that hold other data do not count, and those that cannot be read come last.
 DataConfig FindRunData(const RunHistory& history, int run_index,
                        const std::filesystem::path& directory);
+// Returns the overrides that select the data of FindRunData, with placeholders if that is unknown.
+std::vector<std::string> ListRunDataOverrides(const RunHistory& history, int run_index,
+                                              const std::filesystem::path& directory);
 
 // Throws Error if the last fork of `history` changes the data, whose `tokenizer` is not one that
 // workers have recorded for the run. The worker that opens the data may have no such record.

@@ -8,25 +8,17 @@
 #include "fork/stored_mixtures.h"
 
 namespace farpipe {
-namespace {
 
-int ParseRunIndex(const std::string& text, const RunHistory& history) {
-  for (int index = GetCurrentRunIndex(history); index >= 0; --index) {
-    if (text == std::to_string(index) || text == history[index].run_id.ToHex()) return index;
+RunCommit SelectForkCommit(const ForkRequest& request, const StepCatalog& catalog, Step last_step) {
+  if (last_step == Step(0)) throw Error("the run has no commit yet, so it cannot be forked");
+  const Step step = request.step.value_or(last_step);
+  try {
+    return catalog.SelectCommit(
+        step, request.step ? request.run : std::to_string(GetCurrentRunIndex(catalog.history())));
+  } catch (const Error& error) {
+    throw Error("cannot fork at step {}: {}; the last commit is step {}", step, error.what(),
+                last_step);
   }
-  throw Error("--run {} names no run", text);
-}
-
-}  // namespace
-
-const RunCommit& SelectForkCommit(const ForkRequest& request, const RunHistory& history,
-                                  const RetainedCommits& commits, Step last_step) {
-  if (!request.step) {
-    if (last_step == Step(0)) throw Error("the run has no commit yet, so it cannot be forked");
-    return commits.SelectCommit(last_step, GetCurrentRunIndex(history));
-  }
-  if (request.run.empty()) return commits.SelectCommit(request.step);
-  return commits.SelectCommit(request.step, ParseRunIndex(request.run, history));
 }
 
 ForkPlan::ForkPlan(const ForkRequest& request, RunHistory history, const RunCommit& commit)
@@ -86,9 +78,8 @@ void ForkPlan::CheckAbandonedChanges(const RunRecord& fork) const {
     overrides.push_back(line);
   }
   if (changes_.config.data.train.empty() && !HasSameData(base, current)) {
-    const DataConfig data = FindRunData(history_, changes_.base_index, request_.record_directory);
-    std::vector<std::string> lines = {"data.train=PATTERNS", "data.validation=PATTERNS"};
-    if (!data.train.empty()) lines = ListDataSettings({.data = data});
+    const std::vector<std::string> lines =
+        ListRunDataOverrides(history_, changes_.base_index, request_.record_directory);
     changes.push_back(fmt::format("other data (now {})", fmt::join(current.data_overrides, ", ")));
     overrides.insert(overrides.end(), lines.begin(), lines.end());
   }

@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "fork/fork_changes.h"
-#include "fork/retained_commits.h"
+#include "store/step_selection.h"
 
 namespace farpipe {
 
@@ -23,8 +23,7 @@ struct ForkResult {
 
 // Returns the commit that `request` names. `last_step` is the current run's last commit. Throws
 // Error.
-const RunCommit& SelectForkCommit(const ForkRequest& request, const RunHistory& history,
-                                  const RetainedCommits& commits, Step last_step);
+RunCommit SelectForkCommit(const ForkRequest& request, const StepCatalog& catalog, Step last_step);
 
 class ForkPlan {
  public:

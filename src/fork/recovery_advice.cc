@@ -31,7 +31,7 @@ std::string AddRecoveryAdvice(const std::string& failure, const Config& config,
       overrides.push_back(name == "training.steps" ? FormatRunSetting(history.back(), name) : line);
     }
     if (!HasSameData(parent, history.back())) {
-      std::ranges::copy(ListDataSettings({.data = FindRunData(history, parent_index, directory)}),
+      std::ranges::copy(ListRunDataOverrides(history, parent_index, directory),
                         std::back_inserter(overrides));
     }
     const OptimizerSettings earlier = ParseDefinition(parent.definition).optimizer;

@@ -5,6 +5,7 @@
 #include "fork/cluster_check.h"
 #include "fork/command_check.h"
 #include "fork/fork_changes.h"
+#include "fork/fork_copy.h"
 #include "fork/history_repair.h"
 #include "fork/legacy_definition.h"
 #include "fork/retained_commits.h"
@@ -18,7 +19,9 @@ namespace {
 
 namespace fs = std::filesystem;
 
-void CheckArithmeticIsCurrent(const RunDefinition& definition, const fs::path& output_directory) {
+void CheckArithmeticIsCurrent(const Config& config, const RunHistory& history,
+                              const fs::path& output_directory) {
+  const RunDefinition& definition = config.definition;
   if (!definition.HasRetiredInt8()) return;
   const Step last_step =
       RetainedCommits(ReadInventories(output_directory), /*requires_all_stages=*/true).last_step();
@@ -27,7 +30,10 @@ void CheckArithmeticIsCurrent(const RunDefinition& definition, const fs::path& o
     throw Error("{} has training.int8_version = {} and no commit: choose an empty directory",
                 output_directory.string(), definition.training.int8_version);
   }
-  throw Error("{}", DescribeRetiredInt8({output_directory}));
+  // Release 0.2.0 recorded only the paths of an original run's data, and it may have moved.
+  throw Error("{}", DescribeRetiredInt8({output_directory}, history.back().data_digest
+                                                                ? std::vector<std::string>()
+                                                                : ListDataSettings(config)));
 }
 
 }  // namespace
@@ -100,6 +106,7 @@ RunHistory ReadOutputHistory(const fs::path& output_directory) {
 
 Config SelectRun(const Config& config, const fs::path& output_directory, bool is_dry_run) {
   if (output_directory.empty()) return CompleteForNewRun(config);
+  CheckCopyIsComplete(output_directory);
   CheckDirectoryIsCompatible(output_directory);
   if (!is_dry_run) RepairOutputHistories(output_directory);
   CheckClusterCanResume(config.cluster, output_directory);
@@ -113,7 +120,7 @@ Config SelectRun(const Config& config, const fs::path& output_directory, bool is
                 DescribeRefusal(check, history, {output_directory}));
   }
   Config stored = CompleteForStoredRun(config, history);
-  CheckArithmeticIsCurrent(stored.definition, output_directory);
+  CheckArithmeticIsCurrent(stored, history, output_directory);
   for (const std::string& note : check.notes) LogToStderr("farpipe: note: {}", note);
   return stored;
 }

@@ -56,7 +56,7 @@ void ImportLastCommit(const ClusterConfig& cluster, const std::filesystem::path&
   CommitRecord record;
   try {
     record = RetainedCommits(ReadInventories(output_directory), /*requires_all_stages=*/true)
-                 .SelectCommit(std::nullopt)
+                 .GetNewestCommit()
                  .record;
   } catch (const Error&) {
     return;  // No commit is complete, so all workers together would replay too.

@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "base/log_output.h"
+#include "fork/fork_copy.h"
 #include "fork/run_selection.h"
 #include "launcher/commit_import.h"
 #include "launcher/file_descriptor.h"
@@ -67,6 +68,7 @@ OutputDirectory::OutputDirectory(const fs::path& path, const Config& config,
       runs_(ListRuns(config, inputs)),
       lock_(WaitForLock(path_)),
       report_(path_, config_, run_id_, train_token_count_) {
+  if (IsUnstartedCopy(path_)) AssignCopyToWorker(path_, config_.cluster);
   // The workers go first: an earlier release refuses them once they are migrated.
   for (const fs::path& directory : ListWorkerDirectories()) {
     const auto lock = WaitForLock(directory);

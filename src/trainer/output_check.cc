@@ -1,5 +1,6 @@
 #include "trainer/output_check.h"
 
+#include "fork/fork_copy.h"
 #include "store/state_directories.h"
 #include "trainer/run_report.h"
 
@@ -10,7 +11,8 @@ void CheckOutputDirectory(const std::filesystem::path& output_directory, OutputO
   const bool is_fork = !config.history.empty();
   RunReport(output_directory, config, inputs.run_id, /*train_token_count=*/0);
 
-  const bool has_train = exists(output_directory / kTrainerStateDirectoryName);
+  const bool has_train =
+      exists(output_directory / kTrainerStateDirectoryName) && !IsUnstartedCopy(output_directory);
   const bool has_launch = exists(output_directory / kWorkersDirectoryName);
   const bool is_train = owner == OutputOwner::kTrain;
   // Each command can resume its own checkpoints in a directory that has both, but not fork them.

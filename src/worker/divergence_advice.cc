@@ -10,7 +10,7 @@ namespace {
 // Returns 0 if the directory has no committed checkpoint.
 Step ReadLastRetainedStep(const std::filesystem::path& state_directory) try {
   return RetainedCommits(ReadInventories(state_directory), /*requires_all_stages=*/false)
-      .SelectCommit(std::nullopt)
+      .GetNewestCommit()
       .record.step;
 } catch (const Error&) {
   return Step(0);

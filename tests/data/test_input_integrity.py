@@ -127,8 +127,9 @@ def test_evaluate_uses_the_validation_data_of_its_step(tmp_path):
     prepare_corpus(tmp_path)
     expected = train_model(tmp_path, "run", {"training.steps": 2})[-1]["validation_loss"]
     check_success(run_farpipe(
-        "train", tmp_path / "run.toml", "--output", tmp_path / "run", "--threads=1", "--fork-at=2",
-        "--set=training.steps=3", f"--set=data.validation={tmp_path}/corpus/val_*.bin"))
+        "fork", tmp_path / "run", "--fork-at=2", "--set=training.steps=3",
+        f"--set=data.validation={tmp_path}/corpus/val_*.bin"))
+    check_success(run_farpipe("train", tmp_path / "run.toml", "--output", tmp_path / "run"))
     assert evaluate_model(tmp_path / "run", "--step", 2)["loss"] == expected
 
 

@@ -7,7 +7,8 @@ import shlex
 import struct
 import tomllib
 
-from launched_run import check_success, read_json_lines, remove_times, run_farpipe, wait_until
+from launched_run import (check_success, generate_tokens, read_json_lines, remove_times,
+                          run_farpipe, wait_until, write_shard)
 from run_layout import list_checkpoint_paths, list_run_directories, read_history
 
 ALL_SNAPSHOTS = {"checkpoint.keep_snapshots": 1000}
@@ -15,6 +16,11 @@ ALL_SNAPSHOTS = {"checkpoint.keep_snapshots": 1000}
 
 def format_overrides(settings):
     return [f"--set={name}={json.dumps(value)}" for name, value in (settings or {}).items()]
+
+
+def create_data_setting(run, name, seed):
+    write_shard(run.directory / name, generate_tokens(10000, seed))
+    return {"data.train": [str(run.directory / name)]}
 
 
 def run_fork(target, fork_step=None, settings=None, arguments=()):

@@ -4,16 +4,15 @@ import json
 import os
 import re
 import resource
-import shlex
 import signal
-import subprocess
 
 import pytest
-from fork_helpers import (ALL_SNAPSHOTS, WorkerGroup, format_overrides, read_commits, read_runs,
-                          train, train_commits)
+from fork_helpers import (ALL_SNAPSHOTS, WorkerGroup, fork_directory, format_overrides,
+                          read_commits, read_runs, run_printed_fork, train, train_commits)
 from launched_run import (ENDLESS_RUN, FIXED_STAGES, TIMEOUT_SECONDS, check_success, create_worker,
-                          generate_tokens, read_tree, run_farpipe, wait_until,
-                          write_shard)
+                          generate_tokens, read_tree, run_farpipe, wait_until, write_shard)
+from run_layout import list_checkpoint_paths, read_history
+from worker_cluster import FixedAddressGroup
 
 LOW_RATE = "optimizer.learning_rate = 0.002"
 # The activations of this fork take more than 2 GiB in stage 1.
@@ -54,10 +53,11 @@ def test_an_extension_keeps_what_earlier_forks_changed(run):
     train_commits(run)
     train_commits(run, "train", 6, {"training.steps": 8, "optimizer.learning_rate": 0.002,
                                     "data.train": [str(run.directory / "other.bin")]})
-    result = check_success(train(run, "train", 8, {"training.steps": 10}))
-    assert "keeps an earlier fork's optimizer.learning_rate" in result.stdout
-    for fork_step in [8, None]:  # Both resume it.
-        check_success(train(run, "train", fork_step, {"training.steps": 10}))
+    result = fork_directory(output, 8, {"training.steps": 10}, [run.config_path])
+    assert "CONFIG has optimizer.learning_rate = 0.02, which an earlier fork" in result.stderr
+    assert "CONFIG names data that an earlier fork has replaced" in result.stderr
+    for settings in [{}, {"training.steps": 10}]:  # Both resume it.
+        assert len(train_commits(run, settings=settings)) == 10
     runs = read_runs(output)
     assert len(runs) == 3 and runs[2]["data_digest"] == runs[1]["data_digest"]
     assert LOW_RATE in read_definition(output)
@@ -66,53 +66,30 @@ def test_an_extension_keeps_what_earlier_forks_changed(run):
     assert "optimizer.learning_rate = 0.02" in read_definition(output)
 
 
-def test_workers_keep_a_live_fork_and_refuse_an_option_that_would_revert_it(run):
-    group = WorkerGroup(run, {**ENDLESS_RUN, **ALL_SNAPSHOTS, "optimizer.learning_rate": 0.02})
-    option = "--set=optimizer.beta1=0.8"
-    for stage, name in enumerate("ab"):
-        group.start(name, stage, option)
+def test_workers_keep_a_live_fork_although_an_option_has_the_earlier_value(run):
+    group = FixedAddressGroup(run, {**ENDLESS_RUN, **ALL_SNAPSHOTS,
+                                    "optimizer.learning_rate": 0.02})
+    stages, option = {"a": 0, "b": 1}, "--set=optimizer.beta1=0.8"
+    group.start_workers(stages, option)
     group.wait_for_step("a", 6)
     group.fork("a", {"optimizer.learning_rate": 0.002, "optimizer.beta1": 0.7,
                      "training.steps": 10}, "--fork-at=5")
     assert group.wait_for_exit() == [0, 0]
-
-    extension = ["--fork-at=10", "--set=training.steps=12"]
-    result = run_farpipe("worker", run.config_path, "--name=a", "--stage=0", "--site=east",
-                         "--listen=127.0.0.1:0", "--state-dir", group.get_directory("a"),
-                         *group.secret_option, option, *extension)
-    assert result.returncode == 1 and "add --revert optimizer.beta1" in result.stderr
-    for stage, name in enumerate("ab"):
-        group.start(name, stage, option, "--revert=optimizer.beta1", *extension)
-    assert group.wait_for_exit() == [0, 0]
-    assert {LOW_RATE, "optimizer.beta1 = 0.8"} <= set(read_definition(group.get_directory("b")))
-
-
-def test_revert_returns_to_an_earlier_fork_of_the_same_step(run):
-    group = WorkerGroup(run, {**ALL_SNAPSHOTS, "training.steps": 5})
-    good = ["--fork-at=5", "--set=training.steps=7", "--set=training.microbatches=6"]
-    undo = [*good, "--revert=training.microbatches"]
-    for arguments, run_count, microbatch_count in [
-            ([], 1, 6), (good, 2, 6), ([*good, "--set=training.microbatches=2"], 3, 2),
-            (good, 3, 2), (undo, 4, 6), (undo, 4, 6)]:
-        is_refused = arguments is good and run_count == 3
-        for stage, name in enumerate("ab"):
-            group.start(name, stage, *arguments, is_refused=is_refused)
-            if is_refused:
-                assert group.wait_for_exit() == [1]
-                assert "add --revert" in (run.directory / f"{name}.log").read_text()
-        assert is_refused or group.wait_for_exit() == [0, 0]
-        if arguments:
-            runs = read_runs(group.get_directory("b"))
-            assert len(runs) == run_count
-            assert f"training.microbatches = {microbatch_count}" in runs[-1]["definition"]
+    for settings, beta1 in [({"training.steps": 12}, 0.7),
+                            ({"training.steps": 14, "optimizer.beta1": 0.8}, 0.8)]:
+        group.fork_paused(stages, settings, join=stages)
+        group.start_workers(stages, option, join=stages)
+        assert group.wait_for_exit() == [0, 0]
+        assert {LOW_RATE, f"optimizer.beta1 = {beta1}"} <= set(
+            read_definition(group.get_directory("b")))
+        assert len(group.read_commits("b")) == settings["training.steps"]
 
 
 def test_the_original_commands_resume_a_fork_of_stopped_workers(run):
     """The second worker has neither a stage nor the data."""
     write_shard(run.directory / "other.bin", generate_tokens(10000, seed=3))
-    group = WorkerGroup(run, {"training.steps": 5, "data.train": ["train.bin", "other.bin"],
-                              "data.train_weights": [3, 1]})
-    fork = ["--fork-at=5", *format_overrides({**ENDLESS_RUN, "data.train_weights": [1, 3]})]
+    group = FixedAddressGroup(run, {"training.steps": 5, "data.train": ["train.bin", "other.bin"],
+                                    "data.train_weights": [3, 1]}, names="ab")
 
     def start_workers(*arguments):
         group.start("a", None, *arguments)
@@ -120,8 +97,12 @@ def test_the_original_commands_resume_a_fork_of_stopped_workers(run):
 
     start_workers()
     assert group.wait_for_exit() == [0, 0]
-    for arguments in [fork, []]:
-        start_workers(*arguments)
+    start_workers("--paused")
+    group.wait_for_pause("ab")
+    group.fork("a", {**ENDLESS_RUN, "data.train_weights": [1, 3]}, run.config_path)
+    group.stop_workers("a")
+    for _ in range(2):
+        start_workers()
         group.wait_for_step("b", len(group.read_commits("a")) + 5, run_count=2)
         group.kill("a", "b")
 
@@ -133,8 +114,8 @@ def test_the_advice_after_a_divergence_undoes_the_bad_fork(run):
     good = read_definition(run.directory / "train")
     result = train(run, "train", 20, {"training.steps": 25, "optimizer.learning_rate": 1e20,
                                       "optimizer.clip_norm": 0})
-    command = shlex.split(re.search(r"run this:\n(.*)", result.stderr)[1])
-    check_success(subprocess.run(command, capture_output=True, text=True, timeout=TIMEOUT_SECONDS))
+    run_printed_fork(result.stderr)
+    assert len(train_commits(run)) == 25
     changes = set(read_definition(run.directory / "train")) - set(good)
     assert {line for line in changes if not line.startswith("fork_")} == {
         "training.steps = 25", "optimizer.learning_rate = 0.001"}
@@ -146,11 +127,15 @@ def test_a_dry_run_changes_nothing(run, command):
     arguments = [command, run.config_path, "--output", run.output_directory, "--threads", 1]
     check_success(run_farpipe(*arguments))
     files = read_tree(run.output_directory)
-    result = check_success(run_farpipe(*arguments, "--fork-at=5", "--set=training.steps=8",
-                                       "--dry-run"))
+    result = fork_directory(run.output_directory, 5, {"training.steps": 8}, ["--dry-run"])
+    assert "at step 5, with training.steps = 8." in result.stdout
+    assert read_tree(run.output_directory) == files
+    fork_directory(run.output_directory, 5, {"training.steps": 8})
+    files = read_tree(run.output_directory)
+    result = check_success(run_farpipe(*arguments, "--dry-run"))
     assert "at step 5, with training.steps = 8." in result.stdout
     if command == "launch":
-        result = run_farpipe(*arguments, "--fork-at=5", '--set=cluster.workers=[{name="new"}]')
+        result = run_farpipe(*arguments, '--set=cluster.workers=[{name="new"}]')
         assert result.returncode == 1 and "no worker of cluster.workers holds" in result.stderr
     assert read_tree(run.output_directory) == files
 
@@ -172,7 +157,7 @@ def test_workers_check_a_fork_before_any_of_them_switches(run, monkeypatch):
     result = check_success(group.query("fork", "a", "--set=training.microbatches=2", "--dry-run"))
     assert "2 workers can run it" in result.stdout
     group.wait_for_step("b", len(group.read_commits("a")) + 3)
-    assert not list(run.output_directory.glob("workers/*/forks*"))
+    assert [len(read_history(group.get_directory(name))) for name in "ab"] == [1, 1]
 
 
 def test_a_later_fork_frees_a_worker_that_cannot_run_an_earlier_one(run):
@@ -180,8 +165,12 @@ def test_a_later_fork_frees_a_worker_that_cannot_run_an_earlier_one(run):
     group.start("a", 0)
     group.start("b", 1)
     assert group.wait_for_exit() == [0, 0]
-    group.start("a", 0, "--fork-at=3",
-                *format_overrides({"training.steps": 5, "training.microbatch_size": 16384}))
+    group.start("a", 0, "--paused")
+    wait_until(lambda: group.query(
+        "fork", "a", "--fork-at=3", "--force", "--set=training.steps=5",
+        "--set=training.microbatch_size=16384").returncode == 0, "a has forked alone")
+    group.kill("a")
+    group.start("a", 0)
     group.start("b", 1, limit=limit_memory)
     log_path = run.directory / "b.log"
     wait_until(lambda: "waiting for a fork that it can run" in log_path.read_text(),
@@ -221,8 +210,7 @@ def test_stop_saves_the_steps_since_the_last_checkpoint(run):
     step = len(group.read_commits("a"))
     assert step >= status["last_computed"]["step"]
 
-    assert all(any(group.get_directory(name).glob(f"runs/*/checkpoints/step{step:09}-*"))
-               for name in "ab")
+    assert all(list_checkpoint_paths(group.get_directory(name), step) for name in "ab")
 
     for stage, name in enumerate("ab"):
         group.start(name, stage)
@@ -241,7 +229,7 @@ def test_an_interrupt_of_train_saves_its_last_step(run):
     os.kill(process.pid, signal.SIGINT)
     assert process.wait(TIMEOUT_SECONDS) == -signal.SIGINT
     commits = read_commits(output)
-    assert any(output.glob(f"state/runs/*/checkpoints/step{len(commits):09}-*"))
+    assert list_checkpoint_paths(output, len(commits))
     check_stopped_commits(run, commits, loss)
 
 
@@ -255,10 +243,11 @@ def test_fork_to_another_precision_replays_from_its_first_step(run, update_delay
                        "checkpoint.keep_last": 10})
     command = ["train", run.config_path, "--output", run.directory / "output"]
     check_success(run_farpipe(*command))
-    command += ["--fork-at", 5, "--set=training.steps=9",
-                f"--set=training.precision={new_precision}"]
+    fork_directory(run.directory / "output", 5,
+                   {"training.steps": 9, "training.precision": new_precision})
     check_success(run_farpipe(*command))
-    paths = list(run.directory.glob("output/**/checkpoints/step00000000[789]-*"))
+    paths = [path for step in (7, 8, 9)
+             for path in list_checkpoint_paths(run.directory / "output", step)]
     assert paths
     for path in paths:
         path.unlink()

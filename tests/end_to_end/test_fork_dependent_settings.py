@@ -13,8 +13,8 @@ def test_a_fork_with_inherited_data_takes_the_validation_count_once(run):
     train_commits(run, "train", 4,
                   {"training.steps": 6, "data.train": [str(run.directory / "fork.bin")]})
     for index, count in enumerate([2, 0, 1]):
-        for _ in range(2):
-            train_commits(run, "train", 6 + index, {"training.steps": 7 + index, COUNT_NAME: count})
+        for fork_step in [6 + index, None]:
+            train_commits(run, "train", fork_step, {"training.steps": 7 + index, COUNT_NAME: count})
         runs = read_runs(run.directory / "train")
         assert len(runs) == 3 + index
         assert f"{COUNT_NAME} = {count}" in runs[-1]["definition"]

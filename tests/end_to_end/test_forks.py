@@ -2,27 +2,20 @@
 
 import os
 import re
-import shlex
 import shutil
 import signal
-import subprocess
 
 import pytest
-from fork_helpers import (ALL_SNAPSHOTS, compute_training_ratio, evaluate, format_overrides,
-                          list_losses, read_commits, train, train_commits)
+from fork_helpers import (ALL_SNAPSHOTS, compute_training_ratio, evaluate, fork_directory,
+                          format_overrides, list_losses, read_commits, read_runs, run_printed_fork,
+                          train, train_commits)
 from launched_run import (ENDLESS_RUN, FIXED_STAGES, RVQ_SETTINGS, TIMEOUT_SECONDS, check_success,
                           create_workers, generate_tokens, read_tree, remove_times,
                           run_farpipe, wait_until, write_shard)
 from members import wait_for_members
-from run_layout import has_fork, read_history
+from run_layout import list_checkpoint_paths, read_history
 
 CONSTANT_RATE = {"optimizer.decay_fraction": 0}
-
-
-def run_recovery_command(output):
-    command = re.search(r"run this:\n(.*)", output)[1]
-    check_success(subprocess.run(shlex.split(command), capture_output=True, text=True,
-                                 timeout=TIMEOUT_SECONDS))
 
 
 def train_reference_fork(run, fork_step, settings):
@@ -44,31 +37,33 @@ def train_reference_fork(run, fork_step, settings):
 def test_a_fork_without_changes_has_the_losses_of_the_unbroken_run(run, settings):
     run.configure([], {**ALL_SNAPSHOTS, **settings})
     parent = train_commits(run)
-    parent_checkpoints = sorted(os.listdir(run.directory / "train/state/checkpoints"))
-    fork = train_commits(run, fork_step=10)
+    output = run.directory / "train"
+    parent_checkpoints = list_checkpoint_paths(output)
+    fork_directory(output, 10)
+    assert list_checkpoint_paths(output, run_index=0) == parent_checkpoints
+    fork = train_commits(run)
     assert list_losses(fork) == list_losses(parent)
     assert fork[:10] == parent[:10] and fork[10]["digest"] != parent[10]["digest"]
-    assert parent_checkpoints == sorted(
-        os.listdir(run.directory / "train/state/parents/0/checkpoints"))
-    for directory in ["train", "train/state/parents/0"]:
-        check_success(run_farpipe("verify", run.directory / directory))
-    # The same command, with or without --fork-at, resumes the fork.
-    assert train_commits(run, fork_step=10) == fork == train_commits(run)
-    assert os.listdir(run.directory / "train/state/parents") == ["0"]
+    check_success(run_farpipe("verify", output))
+    assert train_commits(run) == fork
+    assert len(read_runs(output)) == 2
 
 
 def test_extends_shortens_and_returns_to_the_parent(run):
     run.configure([], {**ALL_SNAPSHOTS, **CONSTANT_RATE, "training.validate_every": 5})
     expected = list_losses(train_commits(run, "unbroken", settings={"training.steps": 45}))
     train_commits(run)
-    assert "--fork-at" in train(run, settings={"training.steps": 40}).stderr
+    assert "--set training.steps=40" in train(run, settings={"training.steps": 40}).stderr
     for fork_step, step_count in [(30, 40), (15, 20), (10, 10), (35, 45)]:
         commits = train_commits(run, "train", fork_step, {"training.steps": step_count})
         assert list_losses(commits) == expected[:step_count]
         assert evaluate(run.directory / "train")["digest"] == commits[-1]["digest"]
         check_success(run_farpipe("verify", run.directory / "train"))
+        if step_count == 40:
+            check_success(run_farpipe("pin", run.directory / "train", "--step", 35))
     assert evaluate(run.directory / "train", "--step", 5)["loss"] == expected[4][1]
-    assert "another run" in train(run).stderr
+    assert "a fork has replaced training.steps = 30" in check_success(train(run)).stderr
+    assert read_commits(run.directory / "train") == commits
 
 
 def test_keeps_the_data_position_and_skips_batches(run):
@@ -120,7 +115,7 @@ def test_changing_the_ratio_keeps_the_loss_within_one_percent(run, is_standard, 
 
 
 @pytest.mark.parametrize("fork_step, settings, message", [
-    (11, {}, r"not retained; the steps available to --fork-at are \[5, 10, 15, 20, 25, 29, 30\]"),
+    (11, {}, r"does not retain step 11; its retained steps are \[5, 10, 15, 20, 25, 29, 30\]"),
     (31, {}, "the last commit is step 30"),
     (10, {"model.intermediate_size": 48}, "cannot change the model.*intermediate_size = 48"),
     (10, {"compression.anchor_rank": 4}, "anchor tables"),
@@ -137,20 +132,6 @@ def test_refuses_a_fork_and_changes_nothing(run, fork_step, settings, message):
     assert read_tree(run.directory / "train") == files
 
 
-def test_completes_an_interrupted_switch(run):
-    run.configure([], ALL_SNAPSHOTS)
-    train_commits(run, "interrupted")
-    shutil.copytree(run.directory / "interrupted", run.directory / "train")
-    settings = {"optimizer.learning_rate": 0.01}
-    expected = train_commits(run, "train", 10, settings)
-    output = run.directory / "interrupted"
-    for directory, name in [(output, "commits.jsonl"), (output / "state", "checkpoints")]:
-        shutil.copy(run.directory / "train/forks.json", directory / "forks.pending.json")
-        (directory / "parents/0.moving").mkdir(parents=True)
-        (directory / name).rename(directory / "parents/0.moving" / name)
-    assert train_commits(run, "interrupted") == expected
-
-
 @pytest.mark.parametrize("command", ["train", "launch"])
 def test_a_divergence_gives_the_command_that_recovers(run, command):
     run.configure(create_workers([1, 1, 1]), ALL_SNAPSHOTS)
@@ -159,9 +140,11 @@ def test_a_divergence_gives_the_command_that_recovers(run, command):
     check_success(run_farpipe(*arguments))
     train_commits(run)
     expected = train_commits(run, "train", 5, {"optimizer.learning_rate": 0.01})
-    result = run_farpipe(*arguments, "--fork-at", 10, "--set", "optimizer.learning_rate=1e20")
+    fork_directory(output, 10, {"optimizer.learning_rate": 1e20})
+    result = run_farpipe(*arguments)
     assert result.returncode == 1 and "non-finite" in result.stderr
-    run_recovery_command(result.stderr)
+    run_printed_fork(result.stderr)
+    check_success(run_farpipe(*arguments))
     assert read_commits(output) == expected
 
 
@@ -171,7 +154,8 @@ def test_launch_forks_with_a_wiped_worker(run):
     train_commits(run)
     shutil.rmtree(run.get_worker_directory("s1a"))
     settings = {"training.steps": 40, "compression.rank": 8}
-    assert run.launch("--fork-at", 20, *format_overrides(settings)) == 0
+    fork_directory(run.output_directory, 20, settings)
+    assert run.launch() == 0
     assert remove_times(run.read_commits()) == train_commits(run, "train", 20, settings)
     check_success(run_farpipe("verify", run.output_directory))
 
@@ -192,19 +176,18 @@ def test_forks_a_running_cluster_and_a_paused_worker_follows(run):
     result = check_success(run_farpipe("fork", run.output_directory, *format_overrides(settings)))
     assert "5 workers" in result.stdout and "s1b" in result.stdout
     first_step = int(re.search(r"at step (\d+)", result.stdout)[1])
-    wait_until(lambda: has_fork(run.output_directory), "the launcher follows the fork")
+    wait_until(lambda: len(read_history(run.output_directory)) == 2, "the launcher follows")
     run.wait_for_step(first_step + 5, launcher)
     assert not any(event.get("detail") for name in ["s0a", "s0b", "s1a", "s2a", "s2b"]
                    for event in run.read_events(name, "load") if event["step"] == first_step
                    and event["stage"] == int(name[1]))
     os.kill(pids[1], signal.SIGCONT)
-    wait_until(lambda: has_fork(run.get_worker_directory("s1b")), "s1b follows the fork")
+    wait_until(lambda: len(read_history(run.get_worker_directory("s1b"))) == 2, "s1b follows")
     wait_until(lambda: run.read_events("s1b", "update"), "s1b takes part in the fork")
     assert pids == [run.read_pid("s0a"), run.read_pid("s1b")]
 
     ending = {"training.steps": first_step + 4}
-    check_success(run_farpipe("fork", run.output_directory, "--fork-at", first_step,
-                              *format_overrides(ending)))
+    fork_directory(run.output_directory, first_step, {**settings, **ending})
     assert launcher.wait(TIMEOUT_SECONDS) == 0
     assert remove_times(run.read_commits()) == train_reference_fork(run, first_step,
                                                                     {**settings, **ending})
@@ -217,14 +200,13 @@ def test_forks_twice_in_succession_with_a_commit_interval(run):
     launcher = run.start_launch()
     run.wait_for_step(10, launcher)
     check_success(run_farpipe("fork", run.output_directory, "--set=training.microbatches=4"))
-    wait_until(lambda: has_fork(run.output_directory), "the launcher follows the fork")
+    wait_until(lambda: len(read_history(run.output_directory)) == 2, "the launcher follows")
     step = read_history(run.output_directory)[1]["fork_step"]
-    ending = {"training.steps": step + 7}
+    ending = {"training.microbatches": 4, "training.steps": step + 7}
     wait_until(lambda: run_farpipe("fork", run.output_directory, "--fork-at", step,
                                    *format_overrides(ending)).returncode == 0, "the second fork")
     assert launcher.wait(TIMEOUT_SECONDS) == 0
-    assert remove_times(run.read_commits()) == train_reference_fork(
-        run, step, {"training.microbatches": 4, **ending})
+    assert remove_times(run.read_commits()) == train_reference_fork(run, step, ending)
 
 
 def start_worker(run, stage, name, *arguments):
@@ -253,33 +235,9 @@ def test_a_recovery_command_keeps_what_a_live_fork_changed(run):
     check_success(run_farpipe("fork", run.output_directory, "--fork-at=10",
                               "--set=training.steps=20", "--set=optimizer.learning_rate=1e20"))
     assert launcher.wait(TIMEOUT_SECONDS) == 1
-    run_recovery_command(run.log_path.read_text())
+    run_printed_fork(run.log_path.read_text())
+    assert run.launch() == 0
     assert len(run.read_commits()) == 20
-    assert "add --fork-at" in run_farpipe("fork", run.output_directory).stderr
-
-
-def test_a_returning_worker_may_have_the_forks_configuration(run):
-    configure_workers(run, {})
-    workers = [start_worker(run, 0, "first"), start_worker(run, 1, "second")]
-    assert [worker.wait(TIMEOUT_SECONDS) for worker in workers] == [0, 0]
-    configure_workers(run, {"training.steps": 35})
-    workers = [start_worker(run, 0, "first", "--fork-at=30"), start_worker(run, 1, "second")]
-    assert [worker.wait(TIMEOUT_SECONDS) for worker in workers] == [0, 0]
-    assert len(read_commits(run.get_worker_directory("second"))) == 35
-
-
-def test_workers_fork_with_or_without_the_option(run):
-    configure_workers(run, {})
-    train_commits(run)
-    for fork_step, settings in [(None, {}), (20, {"training.steps": 35}),
-                                (10, {"training.steps": 15})]:
-        options = [f"--fork-at={fork_step}", *format_overrides(settings)] if fork_step else []
-        workers = [start_worker(run, 0, "first", *options),
-                   start_worker(run, 1, "second", *(options if fork_step == 20 else []))]
-        assert [worker.wait(TIMEOUT_SECONDS) for worker in workers] == [0, 0]
-        expected = train_commits(run, "train", fork_step, settings)
-        for name in ["first", "second"]:
-            assert read_commits(run.get_worker_directory(name)) == expected
 
 
 def test_a_new_worker_takes_unset_settings_from_its_first_peer(run):
@@ -292,20 +250,6 @@ def test_a_new_worker_takes_unset_settings_from_its_first_peer(run):
                start_worker(run, 1, "second", *format_overrides(settings)[1:])]
     assert [worker.wait(TIMEOUT_SECONDS) for worker in workers] == [0, 0]
     assert read_commits(run.get_worker_directory("second")) == expected
-
-
-def test_fork_refuses_an_existing_parent_directory_and_deletes_nothing(run):
-    run.configure([], {"training.steps": 6})
-    train_commits(run)
-    state_directory = run.directory / "train/state"
-    (state_directory / "parents/0").mkdir(parents=True)
-    files = read_tree(state_directory)
-    result = train(run, fork_step=6, settings={"training.steps": 8})
-    assert result.returncode == 1 and "parents/0, which exists" in result.stderr
-    assert read_tree(state_directory) == files
-
-    (state_directory / "parents/0").rmdir()
-    assert len(train_commits(run, fork_step=6, settings={"training.steps": 8})) == 8
 
 
 def test_fork_leaves_the_users_files_in_the_output_directory(run):

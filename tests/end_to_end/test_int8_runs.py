@@ -4,13 +4,10 @@ released_runs.write_archive wrote the archives in fixtures/int8/, with no furthe
 """
 
 import json
-import re
-import shlex
-import shutil
 import tarfile
 
 import pytest
-from fork_helpers import WorkerGroup, read_commits, read_runs, train
+from fork_helpers import fork_directory, read_commits, read_runs, run_printed_fork, train
 from launched_run import check_success, generate_tokens, read_tree, run_farpipe, write_shard
 from released_runs import FIXTURE_DIRECTORY, SMALL_MODEL
 
@@ -45,10 +42,14 @@ def check_continued(directory, released_directory, last_step):
 
 
 @pytest.mark.parametrize("command", ["train", "launch"])
-def test_the_same_command_continues_with_the_current_arithmetic(tmp_path, command):
+def test_a_start_prints_the_fork_that_continues_with_the_current_arithmetic(tmp_path, command):
     output = extract_run(command, tmp_path)
     last_step = len(read_commits(output))
     check_success(run_farpipe("evaluate", output, "--data", tmp_path / "val.bin"))
+    files = read_tree(output)
+    refusal = resume_run(command, output)
+    assert refusal.returncode == 1 and read_tree(output) == files
+    run_printed_fork(refusal.stderr)
     assert CURRENT_VERSION in check_success(resume_run(command, output)).stdout
     check_success(resume_run(command, output))
     check_continued(output, tmp_path, last_step)
@@ -58,7 +59,8 @@ def test_the_same_command_continues_with_the_current_arithmetic(tmp_path, comman
 def test_a_fork_by_the_user_takes_the_current_arithmetic(tmp_path):
     output = extract_run("train", tmp_path)
     step = len(read_commits(output))
-    check_success(resume_run("train", output, "--fork-at", step))
+    fork_directory(output, step, arguments=[tmp_path / "config.toml"])
+    check_success(resume_run("train", output))
     check_continued(output, tmp_path, step)
 
 
@@ -70,23 +72,6 @@ def test_the_command_of_another_run_changes_nothing(tmp_path, setting):
     result = resume_run("train", output, "--set", setting.format(tmp_path))
     assert "belongs to another run" in result.stderr
     assert read_tree(output) == files
-
-
-def test_workers_refuse_and_print_the_fork_command(run):
-    group = WorkerGroup(run, {})
-    shutil.copytree(extract_run("launch", run.directory), run.output_directory)
-    last_step = len(read_commits(run.output_directory))
-    result = run_farpipe("worker", run.config_path, "--name", "s0a", "--stage", 0, "--site", "east",
-                         "--state-dir", group.get_directory("s0a"), "--listen", "127.0.0.1:0",
-                         *group.secret_option)
-    assert result.returncode == 1
-    options = shlex.split(re.search(r"added options:\n(.*)", result.stderr)[1])[-4:]
-    group.start("s0a", 0, *options)
-    group.start("s1a", 1, *options)
-    group.start("s0b", 0)  # It follows a peer that has the fork.
-    group.wait_for_step("s0b", 0, run_count=2)
-    assert group.wait_for_exit() == [0, 0, 0]
-    check_continued(group.get_directory("s1a"), run.directory, last_step - 1)
 
 
 def test_a_new_run_cannot_select_the_retired_arithmetic(run):

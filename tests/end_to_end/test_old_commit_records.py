@@ -69,7 +69,7 @@ def test_train_restores_records_from_before_its_fork(run):
     run.configure([], ALL_SNAPSHOTS)
     train_commits(run)
     run.configure([], {**ALL_SNAPSHOTS, "training.steps": 13})
-    commits = train_commits(run, fork_step=10)
+    commits = train_commits(run, fork_step=10, settings={"training.steps": 13})
     directory = run.directory / "train"
     # The backup also has step 11 of the abandoned run.
     for step in [3, 11]:

@@ -1,9 +1,15 @@
-"""A command that does not describe its directory's run is refused, also by --dry-run."""
+"""A start resumes its directory's run or is refused, and never changes the history."""
+
+import random
+import shutil
 
 import pytest
-from fork_helpers import WorkerGroup, format_overrides, read_commits, train, train_commits
-from launched_run import (ENDLESS_RUN, FIXED_STAGES, check_success, create_worker, generate_tokens,
-                          read_tree, run_farpipe, write_shard)
+from fork_helpers import (ALL_SNAPSHOTS, WorkerGroup, create_data_setting, fork_directory,
+                          format_overrides, read_commits, run_fork, run_printed_fork, train,
+                          train_commits)
+from launched_run import (ENDLESS_RUN, FIXED_STAGES, check_success, create_worker, read_tree,
+                          run_farpipe)
+from run_layout import get_run_directory, read_history
 
 
 @pytest.fixture(autouse=True)
@@ -15,9 +21,103 @@ def check_refusal(result, expected_text):
     assert result.returncode == 1 and expected_text in result.stderr, result.stdout + result.stderr
 
 
-def create_data_setting(run, name, seed):
-    write_shard(run.directory / name, generate_tokens(10000, seed))
-    return {"data.train": [str(run.directory / name)]}
+def start_run(run, command, *arguments):
+    return run_farpipe(command, run.config_path, "--output", run.output_directory, "--threads", 1,
+                       *(["--no-pin"] if command == "launch" else []), *arguments)
+
+
+def read_histories(directory):
+    """Returns the run IDs of an output directory and of each of its state directories."""
+    return {path: [record["run_id"] for record in read_history(path)]
+            for path in [directory, *directory.glob("state"), *directory.glob("workers/*")]}
+
+
+@pytest.mark.parametrize("seed", range(3))
+@pytest.mark.parametrize("command", ["train", "launch"])
+def test_no_sequence_of_starts_changes_a_history(run, command, seed):
+    """Each round makes one fork, and then starts with arguments from any time, or from none."""
+    generator = random.Random(seed)
+    settings = {**ALL_SNAPSHOTS, "training.steps": 6, "optimizer.learning_rate": 0.02,
+                "data.train": [str(run.directory / "train.bin")]}
+    workers = [create_worker("only", -1)]
+    run.configure(workers, settings)
+    check_success(start_run(run, command))
+    unknown_values = {"training.steps": 99, "optimizer.learning_rate": 0.5,
+                      **create_data_setting(run, "unknown.bin", seed=9)}
+    known_values = {name: [settings[name]] for name in unknown_values}
+    for index in range(3):
+        changes = {"training.steps": 7 + index, "optimizer.learning_rate": 0.01 / (index + 1),
+                   **create_data_setting(run, f"fork{index}.bin", seed=3 + index)}
+        fork_directory(run.output_directory, generator.choice([None, 5]), changes)
+        for name, value in changes.items():
+            known_values[name].append(value)
+        moved_path = shutil.copy(changes["data.train"][0], run.directory / f"moved{index}.bin")
+        known_values["data.train"].append([str(moved_path)])
+        histories = read_histories(run.output_directory)
+        assert {len(run_ids) for run_ids in histories.values()} == {index + 2}
+        commits = None
+        for _ in range(8):
+            file_values, overrides = [
+                {name: unknown_values[name] if generator.random() < 0.1
+                 else generator.choice(values)
+                 for name, values in known_values.items() if generator.random() < 0.5}
+                for _ in range(2)]
+            options = generator.choice([[]] * 4 + [["--fork-at=5"], ["--revert=data"]])
+            run.configure(workers, {**settings, **file_values})
+            result = start_run(run, command, *format_overrides(overrides), *options)
+            is_known = all(value in known_values[name]
+                           for name, value in {**file_values, **overrides}.items())
+            assert result.returncode == (0 if is_known and not options else 1), result.stderr
+            assert read_histories(run.output_directory) == histories
+            if result.returncode == 0:
+                commits = commits or read_commits(run.output_directory)
+                assert read_commits(run.output_directory) == commits and len(commits) == 7 + index
+        run.configure(workers, settings)
+        check_success(start_run(run, command))
+
+
+@pytest.mark.parametrize("command", ["train", "launch"])
+def test_a_leftover_option_and_a_rollback_are_different_commands(run, command):
+    """F121 and F126: the file names the first fork's data, which has also moved."""
+    run.configure([create_worker("only", -1)], {**ALL_SNAPSHOTS, "training.steps": 15})
+    data = create_data_setting(run, "fork.bin", seed=3)
+    check_success(start_run(run, command))
+    fork_directory(run.output_directory, 5, data)
+    check_success(start_run(run, command))
+    first_commits = read_commits(run.output_directory)
+    fork_directory(run.output_directory, 10, {"optimizer.learning_rate": 0.03})
+    moved_path = shutil.copy(data["data.train"][0], run.directory / "moved.bin")
+    run.configure([create_worker("only", -1)], {**run.settings, "data.train": [str(moved_path)]})
+    histories = read_histories(run.output_directory)
+    refusal = start_run(run, command, "--fork-at", 5)
+    check_refusal(refusal, f"fork {run.output_directory} {run.config_path} --fork-at 5")
+    check_success(start_run(run, command))
+    assert read_histories(run.output_directory) == histories
+    assert read_commits(run.output_directory)[10:] != first_commits[10:]
+
+    arguments = [run.config_path, "--set=optimizer.learning_rate=0.02"]
+    check_refusal(run_fork(run.output_directory, 5, arguments=arguments), "add --force")
+    fork_directory(run.output_directory, 5, arguments=[*arguments, "--force"])
+    check_success(start_run(run, command))
+    assert read_commits(run.output_directory) == first_commits
+
+
+@pytest.mark.parametrize("command", ["train", "launch"])
+def test_new_data_for_the_step_and_settings_of_a_fork_is_not_ignored(run, command):
+    """F82. Each refusal prints the command that makes the start valid."""
+    check_success(start_run(run, command))
+    for index, options in enumerate([["--fork-at=5"], ["--fork-at=5"], []]):
+        settings = {"training.steps": 8 if options else 9,
+                    **create_data_setting(run, f"fork{index}.bin", seed=3 + index)}
+        refusal = start_run(run, command, *options, *format_overrides(settings))
+        assert refusal.returncode == 1
+        run_printed_fork(refusal.stderr)
+        assert "replaced" not in check_success(
+            start_run(run, command, *format_overrides(settings))).stderr
+        assert len(read_commits(run.output_directory)) == settings["training.steps"]
+    forks = read_history(run.output_directory)[1:]
+    assert [fork["fork_step"] for fork in forks] == [5, 5, 8]
+    assert len({fork["data_digest"] for fork in forks}) == 3
 
 
 @pytest.mark.parametrize("command, other_command", [("train", "launch"), ("launch", "train")])
@@ -28,11 +128,11 @@ def test_a_dry_run_refuses_what_the_command_refuses(run, command, other_command)
     for options in [["--dry-run"], []]:
         check_refusal(run_farpipe(command, *arguments, *options, "--set=training.seed=2"),
                       "belongs to another run")
-        check_refusal(run_farpipe(command, *arguments, *options, "--fork-at=5", "--revert=seed"),
-                      "--revert expects")
-        for fork_options in [[], ["--fork-at=5"]]:
-            check_refusal(run_farpipe(other_command, *arguments, *options, *fork_options),
-                          f"holds a run of `farpipe {command}`")
+        for option in ["--fork-at=5", "--revert=data"]:
+            check_refusal(run_farpipe(command, *arguments, *options, option),
+                          "only `farpipe fork` forks")
+        check_refusal(run_farpipe(other_command, *arguments, *options),
+                      f"holds a run of `farpipe {command}`")
     assert read_tree(run.output_directory) == files
 
 
@@ -44,8 +144,8 @@ def test_the_data_of_a_fork_does_not_replace_new_data(run):
     new_data = create_data_setting(run, "new.bin", seed=4)
     check_refusal(train(run, "train", None, {**steps, **new_data}), "content of data.train")
     check_refusal(train(run, "train", 6, {**steps, "data.train": ["missing.bin"]}), "missing.bin")
-    for fork_step, data in [(6, fork_data), (None, fork_data), (None, {})]:
-        assert train_commits(run, "train", fork_step, {**steps, **data}) == commits
+    for data in [fork_data, {}]:
+        assert train_commits(run, "train", None, {**steps, **data}) == commits
     (run.directory / "train.bin").unlink()
     assert train_commits(run, "train", None, steps) == commits
 
@@ -88,9 +188,13 @@ def test_a_fork_to_another_optimizer_needs_a_rate(run, name, other_name, default
     assert f"default for {other_name} is {default_rate}" in result.stderr
     assert read_tree(run.directory / "train") == files
     run.configure([], {**fork_settings, "optimizer.learning_rate": default_rate})
-    assert len(train_commits(run, "train", 6)) == 8
-    # A later fork keeps the optimizer with its rate, also at a step of the first optimizer.
-    assert len(train_commits(run, "train", 5, {"training.steps": 7})) == 7
+    fork_directory(run.directory / "train", 6, arguments=[run.config_path])
+    assert len(train_commits(run)) == 8
+    # A rollback can keep the optimizer with its rate, also at a step of the first optimizer.
+    precision = "bf16" if name == "muon" else "int8"
+    fork_directory(run.directory / "train", 5,
+                   {"training.steps": 7, "training.precision": precision}, [run.config_path])
+    assert len(train_commits(run)) == 7
 
 
 def test_a_live_fork_to_another_optimizer_needs_a_rate(run):
@@ -112,14 +216,15 @@ def test_a_damaged_commit_line_is_restored(run, text, damaged_text):
     assert read_commits(path.parent) == commits
 
 
-def test_a_divergence_is_reported_without_advice_if_a_file_is_damaged(run):
+def test_the_advice_after_a_divergence_survives_a_damaged_file(run):
     train_commits(run)
-    (run.directory / "train" / "resolved_config.toml").write_text("damaged")
-    result = train(run, "train", 6, {"training.steps": 12, "optimizer.learning_rate": 1e20,
-                                     "optimizer.clip_norm": 0,
-                                     **create_data_setting(run, "fork.bin", seed=3)})
+    fork_directory(run.directory / "train", 6, {
+        "training.steps": 12, "optimizer.learning_rate": 1e20, "optimizer.clip_norm": 0,
+        **create_data_setting(run, "fork.bin", seed=3)})
+    (get_run_directory(run.directory / "train", 0) / "resolved_config.toml").write_text("damaged")
+    result = train(run)
     check_refusal(result, "non-finite")
-    assert "resolved_config.toml" in result.stderr
+    assert "--set data.train=PATTERNS" in result.stderr
 
 
 def test_every_worker_advises_after_a_divergence(run):

@@ -3,129 +3,193 @@
 import json
 import shutil
 import signal
-import socket
 
-from fork_helpers import (ALL_SNAPSHOTS, WorkerGroup, list_losses, list_pins, read_commits,
-                          read_runs, train)
+import pytest
+from fork_helpers import (ALL_SNAPSHOTS, WorkerGroup, create_data_setting, evaluate,
+                          format_overrides, list_losses, list_pins, read_runs, run_fork,
+                          train_commits)
 from launched_run import (ENDLESS_RUN, FIXED_STAGES, check_success, generate_tokens, run_farpipe,
                           wait_until, write_shard)
-from test_fork_options import create_data_options
-from test_later_starts import copy_shards, read_log
+from worker_cluster import FixedAddressGroup
+
+NEW_RATE = {"optimizer.learning_rate": 0.001}
+STAGES = {"a": 0, "b": 1}
 
 
-class StaticAddressGroup(WorkerGroup):
-    """Workers a to d, each on its own machine and with all four addresses in --join."""
-
-    def __init__(self, run, settings):
-        super().__init__(run, settings)
-        self.sockets = {name: socket.socket() for name in "abcd"}
-        self.addresses = {}
-        for name, reserved_socket in self.sockets.items():
-            reserved_socket.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
-            reserved_socket.bind(("127.0.0.1", 0))
-            self.addresses[name] = f"127.0.0.1:{reserved_socket.getsockname()[1]}"
-
-    def start(self, name, stage, *arguments, site="east"):
-        self.processes[name] = self.run.start_process(
-            ["worker", self.run.config_path, "--name", name, "--machine", name, "--site", site,
-             *([] if stage is None else ["--stage", stage]), "--listen", self.addresses[name],
-             "--state-dir", self.get_directory(name), "--join", ",".join(self.addresses.values()),
-             "--threads", 1, "--monitor", "off", *self.secret_option, *arguments],
-            self.run.directory / f"{name}.log")
-
-    def read_log(self, name):
-        return (self.run.directory / f"{name}.log").read_text()
-
-    def stop_workers(self, name):
-        check_success(self.query("stop", name))
-        assert set(self.wait_for_exit()) == {3}
+def create_stopped_group(run):
+    group = FixedAddressGroup(run, {**ENDLESS_RUN, **FIXED_STAGES, **ALL_SNAPSHOTS}, names=STAGES)
+    group.start_workers(STAGES)
+    group.wait_for_step("a", 15)
+    group.stop_workers("a")
+    return group
 
 
-def test_joiner_with_incomplete_data_after_a_live_fork_does_not_roll_back(run):
-    group = WorkerGroup(run, {**ENDLESS_RUN, **FIXED_STAGES})
-    data_option = copy_shards(run, "a", 2)
-    group.start("a", 0, data_option, "--set=training.steps=10")
-    group.start("b", 1, "--set=training.steps=10")
-    assert group.wait_for_exit() == [0, 0]
-    options = ["--fork-at", 10, "--set=training.steps=1000000"]
-    group.start("b", 1, *options)
-    group.start("a", 0, data_option, *options)
-    group.wait_for_step("b", 50, run_count=2)
-    fork_step = group.fork("a", {"optimizer.learning_rate": 0.001})
-    group.wait_for_step("b", fork_step + 20, run_count=3)
-    expected_count = len(read_runs(group.get_directory("b")))
-    group.start("c", 0, copy_shards(run, "c", 1), *options)
-    wait_until(lambda: group.processes["c"].poll() is not None
-               or "waiting for its data" in read_log(run, "c")
-               or len(group.read_commits("c")) >= 20, "c rejects its data or commits step 20")
-    assert len(read_runs(group.get_directory("b"))) == expected_count
+def read_run_ids(group, name):
+    return [record["run_id"] for record in read_runs(group.get_directory(name))]
 
 
-def test_stale_worker_without_a_stage_does_not_fork_alone(run):
-    group = StaticAddressGroup(run, {**ENDLESS_RUN, **ALL_SNAPSHOTS})
-    stages = dict(zip("abc", [None] * 3))
-    for name in "ab":
-        group.start(name, stages[name])
+def test_paused_workers_fork_with_the_digests_of_train(run):
+    """Only the first worker's command has the forks' settings."""
+    group = FixedAddressGroup(run, {**ALL_SNAPSHOTS, **FIXED_STAGES}, names=STAGES)
+    for fork_step, settings in [(None, {}), (20, {"training.steps": 35}),
+                                (10, {"training.steps": 15})]:
+        if fork_step:
+            group.fork_paused(STAGES, settings, "--fork-at", fork_step)
+        group.start("a", 0, *format_overrides(settings))
+        group.start("b", 1)
+        assert group.wait_for_exit() == [0, 0]
+        expected = train_commits(run, "train", fork_step, settings)
+        assert group.read_commits("a") == group.read_commits("b") == expected
+
+
+@pytest.mark.parametrize("has_new_address", [False, True])
+def test_a_stale_paused_minority_does_not_fork_alone(run, has_new_address):
+    """F109. With a new address, the stale worker also runs alone first."""
+    stages = dict.fromkeys("abc")
+    group = FixedAddressGroup(run, {**ENDLESS_RUN, **ALL_SNAPSHOTS}, names=stages)
+    group.start_workers({"a": None, "b": None})
     group.wait_for_step("a", 20)
-    group.start("c", stages["c"])
+    group.start("c", None)
     group.wait_for_step("c", len(group.read_commits("a")) + 20)
     group.kill("a")
     group.wait_for_step("b", len(group.read_commits("b")) + 20)
-    group.fork("b", {"optimizer.learning_rate": 0.001}, "--fork-at", 5)
+    group.fork("b", NEW_RATE, "--fork-at", 5)
     group.wait_for_step("b", 30, run_count=2)
     group.stop_workers("b")
-    options = ["--fork-at", 15, "--set=training.steps=2000000"]
-    group.start("a", stages["a"], *options)
-    wait_until(lambda: "Switching to a fork" in group.read_log("a")
-               or "the fork is waiting" in group.read_log("a"), "the survey of worker a ends")
-    for name in "bc":
-        group.start(name, stages[name], *options)
-    group.wait_for_step("b", 60, run_count=3)
-    run_ids = {read_runs(group.get_directory(name))[-1]["run_id"] for name in "abc"}
-    assert len(run_ids) == 1
+    if has_new_address:
+        del group.addresses["a"]
+        group.start("a", None, join="a")
+        group.wait_for_log("a", "Joined run")
+        group.stop_workers("a")
+
+    group.start_paused({"a": None}, join="a")
+    extension = "--set=training.steps=2000000"
+    for options in [[], ["--fork-at", 15]]:
+        result = group.query("fork", "a", extension, *options)
+        assert result.returncode == 1 and "b, c may have a later fork" in result.stderr, result
+    assert len(read_run_ids(group, "a")) == 1
+
+    group.start("b", None, "--paused")
+    group.wait_for_step("a", 0, run_count=2)
+    group.wait_for_pause("ab")
+    result = group.query("fork", "a", extension)
+    assert result.returncode == 1 and "c may have later commits" in result.stderr, result
+    assert group.fork("a", {}, extension, "--fork-at", 15) == 15
+    group.stop_workers("a")
+    group.start_workers(stages)
+    for name in stages:
+        group.wait_for_step(name, 60, run_count=3)
+    assert read_run_ids(group, "a") == read_run_ids(group, "b") == read_run_ids(group, "c")
 
 
-def test_empty_replacement_does_not_ignore_new_data_options(run):
-    group = StaticAddressGroup(run, {**ENDLESS_RUN, **FIXED_STAGES, **ALL_SNAPSHOTS})
+def test_an_empty_worker_that_met_a_stale_worker_follows_the_fork(run):
+    """F110, and a fork to new data by a worker that has missed a rollback."""
+    stages = {"a": 0, "b": 1, "c": 0}
+    group = FixedAddressGroup(run, {**ENDLESS_RUN, **FIXED_STAGES, **ALL_SNAPSHOTS}, names="abcd")
+    group.start_workers(stages)
+    group.wait_for_step("c", len(group.read_commits("a")) + 20)
+    group.kill("a")
+    group.fork("b", NEW_RATE, "--fork-at", 10)
+    group.wait_for_step("b", 20, run_count=2)
+    group.stop_workers("b")
+    group.start_paused({"a": 0}, join="a")
+    group.start("d", 1, "--paused", join="a")
+    group.wait_for_pause("ad")
+    assert group.query("fork", "d", "--fork-at", 10).returncode == 1
+    group.start_workers({"b": 1, "c": 0}, "--paused", join="abc")
+    for name in "ad":
+        group.wait_for_step(name, 0, run_count=2)
+    group.wait_for_pause("dabc")
+    group.fork("d", {**NEW_RATE, **create_data_setting(run, "new.bin", seed=3)}, "--fork-at", 10,
+               run.config_path)
+    group.stop_workers("d")
+    group.start_workers({**stages, "d": 1})
+    for name in "abcd":
+        group.wait_for_step(name, 15, run_count=3)
+    assert len({tuple(read_run_ids(group, name)) for name in "abcd"}) == 1
 
-    def start_data_fork(seed):
-        path = run.directory / f"train{seed}.bin"
-        write_shard(path, generate_tokens(20000, seed))
-        for name, stage in [("b", 1), ("a", 0)]:
-            group.start(name, stage, "--fork-at", 10, f"--set=data.train={path}")
 
+def test_an_empty_replacement_forks_to_new_data_at_the_step_of_an_earlier_fork(run):
+    """F82."""
+    group = create_stopped_group(run)
+    for run_count, seed in enumerate([3, 4], start=2):
+        group.fork_paused(STAGES, create_data_setting(run, f"train{seed}.bin", seed),
+                          "--fork-at", 10, run.config_path)
+        group.start_workers(STAGES)
+        group.wait_for_step("b", 20, run_count)
+        group.stop_workers("a")
+        assert f"train{seed}.bin" in str(read_runs(group.get_directory("b"))[-1]["data_overrides"])
+        shutil.rmtree(group.get_directory("a"))
+
+
+def test_paused_workers_fork_a_run_with_a_guest_stage(run):
+    group = FixedAddressGroup(run, {**ENDLESS_RUN, **ALL_SNAPSHOTS,
+                                    "model.layers_per_stage": [1, 3],
+                                    "runtime.rebalance_delay_ms": 2000})
+    group.start_workers({"a": 0, "b": 1, "c": 0, "d": 0})
+    wait_until(lambda: any(
+        worker["name"] != "b" and 1 in worker["hosted_stages"]
+        for worker in group.read_status("a").get("workers", [])),
+        "stage 1 has a guest replica")
+    group.wait_for_step("a", len(group.read_commits("a")) + 15)
+    group.kill("b")
+    fork_step = len(group.read_commits("b")) // 5 * 5 + 15
+    group.wait_for_step("a", fork_step + 5)
+    check_success(group.query("stop", "a"))
+    assert group.wait_for_exit() == [3, 3, 3]
+    stages = dict.fromkeys("acd", 0)
+    group.fork_paused(stages, NEW_RATE, "--fork-at", fork_step)
+    group.start_workers(stages)
+    group.wait_for_step("a", fork_step + 5, run_count=2)
+
+
+@pytest.mark.parametrize("command", ["evaluate", "fork"])
+def test_step_names_the_abandoned_pin_after_a_later_fork(run, command):
+    group = WorkerGroup(run, {**ENDLESS_RUN, **FIXED_STAGES, "checkpoint.snapshot_every": 50,
+                              "checkpoint.history_mib": 0})
     group.start("a", 0)
     group.start("b", 1)
-    group.wait_for_step("a", 15)
-    group.stop_workers("a")
-    start_data_fork(3)
-    group.wait_for_step("a", 20, run_count=2)
-    group.stop_workers("a")
-    last_step = len(group.read_commits("b"))
-    shutil.rmtree(group.get_directory("a"))
-    start_data_fork(4)
-    wait_until(lambda: len(group.read_commits("b")) > last_step + 10, "training continues")
-    assert "train4.bin" in str(read_runs(group.get_directory("b"))[-1]["data_overrides"])
+    directories = [group.get_directory(name) for name in "ab"]
+    group.wait_for_step("a", 152)
+    check_success(run_farpipe("pin", *directories, "--step", 150))
+    expected_commit = group.read_commits("a")[149]
+    expected_result = evaluate(*directories, "--step", 150)
+    group.fork("a", NEW_RATE, "--fork-at", 100)
+    group.wait_for_step("a", 160, run_count=2)
+    assert group.fork("a", {"training.steps": 2000000}) < 350
+    wait_until(lambda: "step 150:" not in list_pins(*directories), "the new step 150 expires")
+    assert "step 150 before a rollback: stages 0 1" in list_pins(*directories)
+    if command == "evaluate":
+        actual, expected = evaluate(*directories, "--step", 150)["loss"], expected_result["loss"]
+    else:
+        run_count = len(read_runs(directories[0]))
+        group.fork("a", {"optimizer.learning_rate": 0.003, **ENDLESS_RUN}, "--fork-at", 150)
+        group.wait_for_step("a", 151, run_count=run_count + 1)
+        actual, expected = group.read_commits("a")[149]["digest"], expected_commit["digest"]
+    assert actual == expected
 
 
 def test_fork_at_a_pin_after_a_repeated_fork_loads_the_pin(run):
-    group = StaticAddressGroup(run, {**ENDLESS_RUN, **FIXED_STAGES, "checkpoint.history_mib": 0})
+    group = FixedAddressGroup(run, {**ENDLESS_RUN, **FIXED_STAGES, "checkpoint.history_mib": 0})
     directories = [group.get_directory(name) for name in "ab"]
     group.start("a", 0)
     group.start("b", 1)
     group.wait_for_step("a", 5)
     origin_step = group.fork("a", {"optimizer.learning_rate": 0.001})
-    pin_step = origin_step // 5 * 5 + 10
-    group.wait_for_step("a", pin_step, run_count=2)
-    check_success(run_farpipe("pin", *directories, "--step", pin_step))
-    group.fork("a", {"optimizer.learning_rate": 0.001},
-               "--fork-at", origin_step)
+    group.wait_for_step("a", origin_step // 5 * 5 + 10, run_count=2)
+
+    def pin_newest_snapshot():
+        step = len(group.read_commits("a")) // 5 * 5
+        return run_farpipe("pin", *directories, "--step", step).returncode == 0 and step
+
+    pin_step = wait_until(pin_newest_snapshot, "a snapshot is pinned before it expires")
+    group.fork("a", NEW_RATE, "--fork-at", origin_step, "--force")
     group.wait_for_step("a", pin_step + 25, run_count=3)
     wait_until(lambda: f"step {pin_step}:" not in list_pins(*directories), "the new step expires")
     assert f"step {pin_step} before a rollback: stages 0 1" in list_pins(*directories)
     data_path = run.directory / "train3.bin"
     write_shard(data_path, generate_tokens(20000, seed=3))
-    group.fork("a", {"data.train": [str(data_path)]}, "--fork-at", pin_step)
+    group.fork("a", {"data.train": [str(data_path)]}, "--fork-at", pin_step, run.config_path)
     (run.directory / "train.bin").unlink()
     group.wait_for_step("a", 0, run_count=4)
     wait_until(lambda: len(group.read_commits("a")) > pin_step
@@ -133,20 +197,17 @@ def test_fork_at_a_pin_after_a_repeated_fork_loads_the_pin(run):
     assert len(group.read_commits("a")) > pin_step
 
 
-def test_undone_fork_to_adamw_keeps_an_explicit_precision(run):
+def test_a_rollback_of_a_fork_to_adamw_names_the_precision(run):
     run.configure([], {"training.steps": 8, **ALL_SNAPSHOTS})
-    check_success(train(run))
-    check_success(train(run, fork_step=5, settings={"training.precision": "bf16",
-                                                    "optimizer.learning_rate": 0.01}))
-    expected = list_losses(read_commits(run.directory / "train"))
-    check_success(train(run, fork_step=5, settings={
-        "optimizer.name": "adamw", "optimizer.learning_rate": 0.001}))
-    check_success(train(
-        run, fork_step=5, settings={"optimizer.name": "muon", "optimizer.learning_rate": 0.01},
-        arguments=["--revert=optimizer.name", "--revert=optimizer.learning_rate"]))
-    lines = (run.directory / "train/resolved_config.toml").read_text().splitlines()
-    actual = list_losses(read_commits(run.directory / "train"))
-    assert ('precision = "bf16"' in lines, actual) == (True, expected)
+    train_commits(run)
+    muon = {"optimizer.name": "muon", "optimizer.learning_rate": 0.01}
+    expected = list_losses(train_commits(run, "train", 5, {**muon, "training.precision": "bf16"}))
+    train_commits(run, "train", 5, {"optimizer.name": "adamw", "optimizer.learning_rate": 0.001})
+    result = run_fork(run.directory / "train", 5, muon)
+    assert result.returncode == 1 and 'precision = "int8" (now "bf16")' in result.stderr
+    check_success(run_fork(run.directory / "train", 5, {**muon, "training.precision": "bf16"},
+                           ["--force"]))
+    assert list_losses(train_commits(run)) == expected
 
 
 def test_fork_through_a_restarted_isolated_worker_does_not_roll_back(run):
@@ -170,12 +231,3 @@ def test_fork_through_a_restarted_isolated_worker_does_not_roll_back(run):
     group.wait_for_step("b", len(expected), run_count=2 if result.returncode == 0 else 1)
     actual = group.read_commits("b")
     assert sum(old != new for old, new in zip(expected, actual)) == 0, result.stdout
-
-
-def test_dropping_one_of_two_data_options_does_not_roll_back(run):
-    run.configure([], {"training.steps": 20, **ALL_SNAPSHOTS})
-    write_shard(run.directory / "val2.bin", generate_tokens(2000, seed=9))
-    options = [*create_data_options(run, 3), f"--set=data.validation={run.directory}/val2.bin"]
-    for arguments in [[], options, options[:-1]]:
-        check_success(train(run, arguments=arguments))
-    assert len(read_runs(run.directory / "train")) == 2

@@ -10,6 +10,7 @@ import pytest
 
 import launched_run
 import test_exported_tokenizers
+from fork_helpers import run_printed_fork
 from launched_run import check_success, run_farpipe, wait_until
 from test_exported_tokenizers import (BASE_END, PARSE, TEXTS, create_settings, fork_run,
                                       prepare_texts, split_documents)
@@ -160,10 +161,11 @@ def test_undone_fork_to_adamw_restores_the_precision(tmp_path, sources, has_trig
     train_model(tmp_path, "run", create_settings(sources, {}, ["corpus"]))
     check_success(fork_run(tmp_path, f"optimizer.name={'adamw' if has_trigger else 'muon'}",
                            "optimizer.learning_rate=0.001"))
-    check_success(run_farpipe(
-        "train", tmp_path / "run.toml", "--output", tmp_path / "run", "--threads=1", "--fork-at=1",
-        "--set=training.steps=2", "--set=optimizer.name=muon", "--set=optimizer.learning_rate=0.02",
-        "--revert=optimizer.name", "--revert=optimizer.learning_rate"))
+    result = fork_run(tmp_path, "optimizer.name=muon", "optimizer.learning_rate=0.02")
+    if has_trigger:
+        run_printed_fork(result.stderr)
+        result = run_farpipe("train", tmp_path / "run.toml", "--output", tmp_path / "run")
+    check_success(result)
     lines = (tmp_path / "run/resolved_config.toml").read_text().splitlines()
     assert 'precision = "int8"' in lines
 

@@ -96,9 +96,11 @@ def create_settings(sources, model, corpus_names):
 
 
 def fork_run(directory, *overrides):
-    return run_farpipe("train", directory / "run.toml", "--output", directory / "run",
-                       "--threads=1", "--fork-at=1", "--set=training.steps=2",
-                       *[f"--set={override}" for override in overrides])
+    """Returns the result of a refused fork, or else of the start that continues it."""
+    result = run_farpipe("fork", directory / "run", directory / "run.toml", "--fork-at=1",
+                         "--set=training.steps=2", *[f"--set={override}" for override in overrides])
+    return result if result.returncode != 0 else run_farpipe(
+        "train", directory / "run.toml", "--output", directory / "run", "--threads=1")
 
 
 def test_export_encodes_decodes_and_stops_as_in_training(tmp_path, sources):

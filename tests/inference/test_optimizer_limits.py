@@ -23,8 +23,9 @@ def test_fork_to_adamw_corrects_the_bias_of_its_new_moments(tmp_path):
     train_model(tmp_path, "run", {**UNCOMPRESSED, "optimizer.weight_decay": 0,
                                   "optimizer.warmup_steps": 0, "optimizer.decay_fraction": 0})
     check_success(run_farpipe(
-        "train", tmp_path / "run.toml", "--output", tmp_path / "run", "--threads=1", "--fork-at=40",
-        "--set=training.steps=41", "--set=optimizer={name='adamw',learning_rate=0.001}"))
+        "fork", tmp_path / "run", "--fork-at=40", "--set=training.steps=41",
+        "--set=optimizer={name='adamw',learning_rate=0.001}"))
+    check_success(run_farpipe("train", tmp_path / "run.toml", "--output", tmp_path / "run"))
     changes = [abs(new - old) for old, new in zip(read_matrix(tmp_path, 40),
                                                   read_matrix(tmp_path, 41))]
     assert statistics.median(changes) == pytest.approx(0.001, rel=0.02)

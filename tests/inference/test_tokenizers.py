@@ -122,11 +122,11 @@ def test_special_tokens_are_parsed_only_on_request(tmp_path, monkeypatch):
 def test_export_from_the_parent_of_a_fork_finds_the_tokenizer(tmp_path):
     prepare_corpus(tmp_path)
     train_model(tmp_path, "run", {**SETTINGS, "training.steps": 2})
-    check_success(run_farpipe("train", tmp_path / "run.toml", "--output", tmp_path / "run",
-                              "--fork-at=1", "--set=optimizer.learning_rate=0.001"))
+    check_success(run_farpipe("fork", tmp_path / "run", "--fork-at=1",
+                              "--set=optimizer.learning_rate=0.001"))
     expected = (tmp_path / "corpus/tokenizer.model").read_bytes()
     shutil.rmtree(tmp_path / "corpus")
-    export_model(tmp_path / "run/state/parents/0", tmp_path / "export")
+    export_model(tmp_path / "run", tmp_path / "export", "--run", 0)
     assert (tmp_path / "export/tokenizer.model").read_bytes() == expected
 
 
@@ -148,7 +148,7 @@ def test_run_never_takes_another_tokenizer(tmp_path):
     assert "not the tokenizer of this run" in run_farpipe("generate", tmp_path / "run",
                                                           *arguments).stderr
     assert "another tokenizer" in run_farpipe("evaluate", tmp_path / "run").stderr
-    fork = run_farpipe("train", tmp_path / "run.toml", "--output", tmp_path / "run", "--fork-at", 1,
+    fork = run_farpipe("fork", tmp_path / "run", tmp_path / "run.toml", "--fork-at", 1,
                        "--set", "training.steps=2")
     assert "another tokenizer" in fork.stderr
     export = export_model(tmp_path / "run", tmp_path / "recorded")

@@ -1,0 +1,194 @@
+"""`farpipe fork`: its targets, rollbacks, repetitions, crashes and --output."""
+
+import shutil
+import signal
+
+import pytest
+from disk_faults import DiskFaults
+from fork_helpers import (ALL_SNAPSHOTS, WorkerGroup, create_data_setting, evaluate, fork_directory,
+                          list_losses, read_commits, run_fork, run_printed_fork, train,
+                          train_commits)
+from launched_run import (ENDLESS_RUN, FIXED_STAGES, TIMEOUT_SECONDS, check_success, create_workers,
+                          read_tree, run_farpipe, wait_until)
+from run_layout import list_checkpoint_paths, read_history
+
+NEW_RATE = {"optimizer.learning_rate": 0.01}
+SHORT_RUN = {**ALL_SNAPSHOTS, "training.steps": 15}
+
+
+def check_refusal(result, *expected_texts):
+    assert result.returncode == 1, result.stdout + result.stderr
+    for text in expected_texts:
+        assert text in result.stderr
+
+
+def test_a_rollback_needs_a_value_for_each_change_that_it_abandons(run):
+    """F201."""
+    run.configure([], {**SHORT_RUN, "optimizer.learning_rate": 0.02})
+    output = run.directory / "train"
+    expected = list_losses(train_commits(run))
+    train_commits(run, "train", 10, {**NEW_RATE, **create_data_setting(run, "fork.bin", seed=3)})
+    train_commits(run, "train", 14, {"optimizer.beta1": 0.5})
+    files = read_tree(output)
+    result = run_fork(output, 5)
+    check_refusal(result, "optimizer.learning_rate = 0.02 (now 0.01)", "optimizer.beta1",
+                  "other data")
+    partial_result = run_fork(output, 5, {**NEW_RATE, "optimizer.beta1": 0.5})
+    check_refusal(partial_result, "other data")
+    assert "optimizer.beta1 =" not in partial_result.stderr
+    assert read_tree(output) == files
+    run_printed_fork(result.stderr)
+    assert list_losses(train_commits(run)) == expected
+
+
+def test_a_live_rollback_needs_a_value_too_and_a_retry_does_not_fork_twice(run):
+    group = WorkerGroup(run, {**ENDLESS_RUN, **FIXED_STAGES, **ALL_SNAPSHOTS})
+    group.start("a", 0)
+    group.start("b", 1)
+    group.wait_for_step("a", 6)
+    step = group.fork("a", NEW_RATE)
+    group.wait_for_step("a", step + 2, run_count=2)
+    assert group.fork("b", NEW_RATE) == step
+    check_refusal(group.query("fork", "a", "--fork-at=5"), "optimizer.learning_rate")
+    rollback = ["--fork-at=5", "--set=optimizer.learning_rate=0.005"]
+    check_success(group.query("fork", "a", *rollback))
+    group.wait_for_step("a", 8, run_count=3)
+    check_refusal(group.query("fork", "a", *rollback), "has taken effect", "--force")
+    assert [len(read_history(group.get_directory(name))) for name in "ab"] == [3, 3]
+
+
+@pytest.mark.parametrize("fork_step", [None, 10])
+def test_a_repeated_fork_changes_nothing_without_force(run, fork_step):
+    run.configure([], SHORT_RUN)
+    output = run.directory / "train"
+    train_commits(run)
+    settings = {**NEW_RATE, "training.steps": 18}
+    fork_directory(output, fork_step, settings)
+    assert "no fork was made" in fork_directory(output, fork_step, settings).stdout
+    expected = train_commits(run)
+    files = read_tree(output)
+    assert run_fork(output, fork_step, settings).returncode == (1 if fork_step else 0)
+    assert read_tree(output) == files and len(read_history(output)) == 2
+    fork_directory(output, fork_step, settings, ["--force"])
+    assert train_commits(run) == expected and len(read_history(output)) == 3
+
+
+def test_forks_at_the_last_commit_accumulate_without_a_start(run):
+    run.configure([], SHORT_RUN)
+    train_commits(run)
+    shutil.copytree(run.directory / "train", run.directory / "expected")
+    for settings in [{"training.steps": 18}, NEW_RATE]:
+        fork_directory(run.directory / "train", settings=settings)
+    assert train_commits(run) == train_commits(run, "expected", 15,
+                                               {"training.steps": 18, **NEW_RATE})
+
+
+def test_run_selects_among_the_commits_of_one_step(run):
+    run.configure([], SHORT_RUN)
+    output = run.directory / "train"
+    lineages = [train_commits(run)]
+    for rate, step_count in [(0.01, 15), (0.005, 8)]:
+        check_success(run_farpipe("pin", output, "--step", 10))
+        lineages.append(train_commits(run, "train", 5, {"optimizer.learning_rate": rate,
+                                                        "training.steps": step_count}))
+    settings = {"optimizer.learning_rate": 0.001, "training.steps": 12}
+    check_refusal(run_fork(output, 10, settings), "--run")
+    check_refusal(run_fork(output, 10, settings, ["--run=7"]), "--run")
+    for run_index, selector in [(0, read_history(output)[0]["run_id"]), (1, 1)]:
+        fork_directory(output, 10, settings, ["--run", selector])
+        assert train_commits(run)[:10] == lineages[run_index][:10]
+
+
+@pytest.mark.sanitized
+def test_a_crash_before_any_record_leaves_one_history(run):
+    run.configure(create_workers([2, 1]), {**SHORT_RUN, "model.layers_per_stage": [1, 1]})
+    assert run.launch() == 0
+    parent = train_commits(run)
+    fork = train_commits(run, "train", 10, NEW_RATE)
+    output = run.output_directory
+    backup_directory = shutil.copytree(output, run.directory / "backup")
+    faults = DiskFaults(run.directory)
+    for name in ["workers/s0a", "workers/s0b", "workers/s1a", "launch"]:
+        shutil.rmtree(output)
+        shutil.copytree(backup_directory, output)
+        faults.set_rules(f"rename {name}/runs/1- kill 0")
+        with faults.patch_environment():
+            assert run_fork(output, 10, NEW_RATE).returncode == -signal.SIGKILL
+        assert run.launch() == 0
+        is_forked = name != "workers/s0a"
+        assert read_commits(output) == (fork if is_forked else parent)
+        assert {len(read_history(path)) for path in [output, *output.glob("workers/*")]} == {
+            1 + is_forked}
+        check_success(run_farpipe("verify", output))
+
+
+def test_a_running_train_is_not_forked(run):
+    run.configure([], ENDLESS_RUN)
+    output = run.directory / "train"
+    process = run.start_process(["train", run.config_path, "--output", output, "--threads", 1],
+                                run.log_path)
+    wait_until(lambda: read_commits(output), "step 1 is committed", [process])
+    check_refusal(run_fork(output, settings=NEW_RATE), "A running `train` cannot be forked")
+    process.kill()
+    process.wait(TIMEOUT_SECONDS)
+    check_refusal(run_fork(output / "state", settings=NEW_RATE), f"fork {output}")
+    assert len(read_history(output)) == len(read_history(output / "state")) == 1
+    fork_directory(output, settings=NEW_RATE)
+
+
+def test_the_state_directory_of_a_stopped_worker_is_not_forked_alone(run):
+    group = WorkerGroup(run, {"training.steps": 3})
+    group.start("a", None)
+    assert group.wait_for_exit() == [0]
+    files = read_tree(run.output_directory)
+    for target in [group.get_directory("a"), run.output_directory]:
+        check_refusal(run_fork(target, settings=NEW_RATE, arguments=group.secret_option),
+                      "--paused")
+    assert read_tree(run.output_directory) == files
+
+
+@pytest.mark.parametrize("source_command, command", [("train", "launch"), ("launch", "train")])
+def test_output_makes_an_independent_run(run, source_command, command):
+    def start_run(name, directory):
+        return run_farpipe(name, run.config_path, "--output", directory, "--threads", 1,
+                           *(["--no-pin"] if name == "launch" else []))
+
+    run.configure(create_workers([2, 1, 1]), SHORT_RUN)
+    source, output = run.directory / "source", run.directory / "copy"
+    check_success(start_run(source_command, source))
+    for fork_step, settings in [(5, {"optimizer.beta1": 0.8}), (14, {"optimizer.beta2": 0.9})]:
+        fork_directory(source, fork_step, settings)
+        check_success(start_run(source_command, source))
+    files = read_tree(source)
+    fork_directory(source, 10, NEW_RATE, ["--output", output, "--dry-run"])
+    assert not output.exists()
+    for _ in range(2):
+        fork_directory(source, 10, NEW_RATE, ["--output", output])
+    check_refusal(run_fork(source, 5, NEW_RATE, ["--output", output]), "is not empty")
+    check_refusal(run_fork(source, 5, NEW_RATE, ["--output", source / "inner"]), "inside")
+    assert read_tree(source) == files
+    assert evaluate(output, "--data", run.directory / "val.bin")["step"] == 10
+    shutil.rmtree(source)
+
+    check_success(start_run(command, output))
+    train_commits(run)
+    train_commits(run, "train", 5, {"optimizer.beta1": 0.8})
+    assert read_commits(output) == train_commits(run, "train", 10, NEW_RATE)
+    check_success(run_farpipe("verify", output))
+    check_refusal(start_run(source_command, output), f"holds a run of `farpipe {command}`")
+
+
+def test_output_is_complete_or_absent_after_a_crash(run):
+    run.configure([], SHORT_RUN)
+    train_commits(run)
+    source, output = run.directory / "train", run.directory / "copy"
+    faults = DiskFaults(run.directory)
+    for rule in ["rename stage1 kill 0", "rename copy/runs kill 0"]:
+        faults.set_rules(rule)
+        with faults.patch_environment():
+            result = run_fork(source, 10, NEW_RATE, ["--output", output])
+        assert result.returncode == -signal.SIGKILL
+        assert len(list_checkpoint_paths(output)) == (0 if "stage" in rule else 3)
+        if "stage" in rule:
+            check_refusal(train(run, "copy"), "repeat `farpipe fork`")
+    assert train_commits(run, "copy") == train_commits(run, "train", 10, NEW_RATE)
