@@ -23,6 +23,11 @@ std::vector<CheckpointSource> ModelOptions::ListSources() const {
         secret_file.empty() ? ListDirectorySources(source) : ListWorkerSources(source, secret_file);
     holders.insert(holders.end(), found.begin(), found.end());
   }
+  if (secret_file.empty()) {
+    std::vector<std::filesystem::path> directories;
+    std::ranges::transform(holders, std::back_inserter(directories), &CheckpointSource::name);
+    CheckNewestRunIsKnown(directories);
+  }
   return holders;
 }
 

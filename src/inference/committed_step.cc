@@ -147,9 +147,11 @@ class Catalog {
 
 std::vector<CheckpointSource> ListDirectorySources(const std::filesystem::path& directory) {
   CheckDirectoryIsCompatible(directory);
+  std::vector<std::filesystem::path> paths = ListStateDirectories(GetPosixFileSystem(), directory);
+  // An output directory has no checkpoint, but may be the only one with the record of a fork.
+  if (!paths.empty() && paths.front() != directory) paths.push_back(directory);
   std::vector<CheckpointSource> sources;
-  for (const std::filesystem::path& candidate :
-       ListStateDirectories(GetPosixFileSystem(), directory)) {
+  for (const std::filesystem::path& candidate : paths) {
     const StoreReader reader(GetPosixFileSystem(), candidate);
     sources.push_back(
         {candidate,

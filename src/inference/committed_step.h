@@ -30,7 +30,7 @@ struct CommittedStep {
 };
 
 // Returns a source for each state directory in `directory`, which is one itself or the output
-// directory of `train` or `launch`. Throws Error if there is none.
+// directory of `train` or `launch`, and one for the latter. Throws Error if there is none.
 std::vector<CheckpointSource> ListDirectorySources(const std::filesystem::path& directory);
 
 // Returns a source for each reachable worker of the run that RunLocator finds at `target`.

@@ -1,6 +1,7 @@
 #include "store/run_directory.h"
 
 #include <algorithm>
+#include <map>
 #include <mutex>
 
 #include "store/legacy_layout.h"
@@ -131,6 +132,22 @@ void CheckDirectoryIsCompatible(const fs::path& directory) {
   for (const fs::path& path : paths) {
     IgnoreDamage([&] { ReadRunHistory(path); });
     IgnoreDamage([&] { CheckLegacyFilesAreNotMixed(file_system, path); });
+  }
+}
+
+void CheckNewestRunIsKnown(const std::vector<fs::path>& directories) {
+  int known_index = 0;
+  std::map<int, std::exception_ptr> errors;  // By the index of the directory's last run.
+  for (const fs::path& directory : directories) {
+    try {
+      known_index = std::max(known_index, GetCurrentRunIndex(ReadRunHistory(directory)));
+    } catch (const DamageError&) {
+      const std::vector<RunDirectory> runs = ListRunDirectories(GetPosixFileSystem(), directory);
+      if (!runs.empty()) errors[runs.back().run_index] = std::current_exception();
+    }
+  }
+  if (const auto error = errors.upper_bound(known_index); error != errors.end()) {
+    std::rethrow_exception(error->second);
   }
 }
 

@@ -41,6 +41,10 @@ void RecordRunHistory(FileSystem& file_system, const std::filesystem::path& dire
 // files of conflicting histories. Writes nothing, and ignores damage.
 void CheckDirectoryIsCompatible(const std::filesystem::path& directory);
 
+// Throws the error of ReadRunHistory if one of `directories` has files of a later run than any of
+// their readable histories. A reader would otherwise take an abandoned run for the current one.
+void CheckNewestRunIsKnown(const std::vector<std::filesystem::path>& directories);
+
 // If `path` is the directory of one run, returns the directory that has its history.
 std::optional<std::filesystem::path> FindOwnerDirectory(const std::filesystem::path& path);
 
