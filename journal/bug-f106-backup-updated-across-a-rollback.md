@@ -17,3 +17,5 @@ undetected if `parents/` was removed and the abandoned run has no marker (the fi
 without such a segment are not detected either.
 
 **Test.** `test_backup_updated_after_a_rollback_does_not_yield_the_abandoned_line`, `test_backup_of_an_abandoned_fork_is_refused_without_its_parents`.
+
+**Since 0.4.0.** [One directory per run](run-directories.md) removes the cause. Test: `test_backup_of_an_abandoned_fork_yields_the_rollback`, `test_files_of_several_moments_yield_one_run`.

@@ -14,3 +14,5 @@ checkpoints remain, and the missing records between the segments are taken for d
 release 0.3.0, which wrote no marker, the current run's presence in `parents/` shows the same. If that was removed too, the mix goes undetected.
 
 **Test.** `test_launch_refuses_a_backup_of_an_earlier_fork_over_its_directory`, `test_backup_of_an_earlier_fork_is_refused_unchanged`.
+
+**Since 0.4.0.** [One directory per run](run-directories.md) removes the cause. Test: `test_backup_of_an_earlier_fork_does_not_displace_the_later_one`.

@@ -71,9 +71,9 @@ Each fixed or attempted bug has a file `bug-ID-*.md`, which also names the limit
 |F86|fixed|B1, P44|Dropping one of two `--set data.*` options beside a leftover `--fork-at` rolls back|
 |F87|fixed|P39|`pin` refuses a stored snapshot if all its holders take 3 s per `fsync`|
 |F96|fixed|B1, P43|Moving one worker's token files repeats an earlier fork|
-|F97|partly fixed|P15, B1|A backup of an earlier fork that is copied over its directory mixes two runs|
+|F97|fixed|P15, B1|A backup of an earlier fork that is copied over its directory mixes two runs|
 |F98|fixed|P44, P48|A new `--fork-at` at the step of an earlier live fork is ignored|
-|F106|partly fixed|P48, P92|A backup that is updated across a rollback yields the abandoned line|
+|F106|fixed|P48, P92|A backup that is updated across a rollback yields the abandoned line|
 |F109|fixed|P21, P41|A stale worker with a new address forks alone|
 |F110|fixed|P21, P44|An empty worker that met a stale worker never counts in the fork's survey|
 |F200|fixed|P21, P130|Two empty replacements that start before a forked or upgraded cluster train a second run from step 0, and both sides report health|
@@ -108,7 +108,7 @@ Each fixed or attempted bug has a file `bug-ID-*.md`, which also names the limit
 |M17|fixed|P37|With 50 ms per `fsync`, new checkpoints starve the mirroring of pins|
 |M18|fixed|P35, P111|A worker that hosts no stage never deletes its copies|
 |M19|fixed|P12, P14|Intact checkpoints are ignored after read errors at a start, or on a read-only disk, and the run replays from step 1|
-|M20|partly fixed|P15|One damaged file prevents resuming for good: an unreadable log segment, a log that is cut before a fork's origin, a digest in `commits.jsonl`, the tokenizer's copy, `run.json`, or (known) both copies of `forks.json`|
+|M20|fixed|P15|One damaged file prevents resuming for good: an unreadable log segment, a log that is cut before a fork's origin, a digest in `commits.jsonl`, the tokenizer's copy, `run.json`, or every copy of the record of the forks|
 |M21|fixed|P67, P112|Failing log appends raise no alert, and checkpoints pile up|
 |M22|fixed|P16|A worker writes to a directory before it has the lock, and forks one of a newer format before it refuses it|
 |M23|fixed|P2|Every save fails on a device with sectors above 4 KiB|

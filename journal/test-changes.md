@@ -220,6 +220,25 @@ add noise. `test_pytorch_reference.py` is the test of the requirement that gradi
 | `test_doubling_the_ratio_keeps_the_loss_within_one_percent` | The fork lowers rank 64 to 56 without naming it | It names rank 56. The limit and the expected failure are the same | |
 | `QuantizerTest`, the `transform` rows | The error budgets of the default code | The same budgets with `unit_slope = false`, as stored runs have it. Three new rows have it on: it raises the squared error by design | |
 
+### Per-run directories
+
+Tests that only have new paths, or `farpipe fork` in place of `--fork-at`, are not listed.
+
+| test | old check | new check | independent review |
+| --- | --- | --- | --- |
+| `test_backup_of_an_earlier_fork_is_refused_unchanged`, `test_a_backup_over_a_forked_worker_ends_only_that_worker`, `test_train_refuses_a_backup_over_its_fork`, `test_backup_of_an_abandoned_fork_is_refused_without_its_parents`, `test_backup_updated_after_a_rollback_does_not_yield_the_abandoned_line` | A mixed directory is refused unchanged | It yields the newest run's digests. Refusal is required of conflicting records, of a missing one, and of a mixed directory of 0.3.1 | |
+| `test_a_fork_resumes_with_both_records_of_its_history_damaged` | An expected failure | `test_a_fork_resumes_with_every_copy_of_a_record_damaged` requires the same commits and records | |
+| `test_a_newer_format_is_refused_unchanged` | Version 2 of `metadata` and of `forks.json` | Version 3 of `metadata`. `RunDirectoryTest` has that of a record | |
+| `test_fork_is_refused_if_parents_is_on_another_mount` | The refusal | Removed: a fork moves no file | |
+| `test_interrupted_rollback_does_not_depend_on_parents`, `test_an_interrupted_undo_of_a_rollback_keeps_the_pins` | Kills during a switch, and removes `parents/` | Kills at four writes of the fork and of its first start. The pins' digests are checked as before, and the first also compares the commits and the curve | |
+| The removal of `parents/` in `test_fork_history.py` and `test_released_rollbacks.py` | The run needs nothing in it | Dropped: `runs/` must not be removed, and retention frees the space | |
+| `test_a_quarantined_checkpoint_does_not_displace_an_intact_copy` | A deleted file returns from `parents/` | There is no second link. The intact copy survives two more forks | |
+| `test_verify_reads_abandoned_pins` | Damages the last record of `pinned/0`, and expects its file's name | Damages the pinned step's record in run 0's log, and expects its directory's name | |
+| `test_pin_refuses_changes_below_a_linked_parents_directory`, `..._in_the_store_of_an_earlier_run` | `parents/0`, `pinned/0` and links | One test, with a run's directory and links | |
+| `StoreTest.FreeSpaceExcludesCheckpointsThatAParentLinks`, `...ThatAForkWillLink` | Linked checkpoints free no space | There are no links. Abandoned checkpoints do not count as free | |
+| `ForkTest.ASwitchCompletesAlthoughBothRecordsOfTheEarlierForksAreDamaged` | The store's files go to `lost/` | The record is repaired, and nothing goes to `lost/` | |
+| The simulator's disk check | Skipped during a switch | Never skipped while the records are intact | |
+
 ### CI and load scripts
 
 | test | old check | new check | independent review |

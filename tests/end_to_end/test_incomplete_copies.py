@@ -9,6 +9,7 @@ import launched_run
 import test_mirroring
 from launched_run import (ENDLESS_RUN, VOCAB_SIZE, check_success, generate_tokens,
                           read_json_lines, run_farpipe, wait_until, write_shard)
+from run_layout import get_run_directory
 from test_availability import Workers
 
 machines = test_mirroring.machines
@@ -43,7 +44,7 @@ def test_emptied_site_does_not_accept_a_finished_marker_after_a_restart(run, mac
         machines.retire_worker(name)
     machines.start_workers("b0", "a0")
     wait_until(lambda: machines.processes["a0"].poll() == 0, "a0 exits")
-    assert not (run.get_worker_directory("b0") / "finished").exists()
+    assert not (get_run_directory(run.get_worker_directory("b0")) / "finished").exists()
     assert machines.processes["b0"].poll() is None
     assert "lacks the `finished` marker" in read_log(run, "a0").splitlines()[-1]
     machines.start_workers("a0", "a1")
@@ -55,7 +56,7 @@ def test_marker_of_release_030_names_no_site(run, machines):
     machines.configure({"training.steps": 12, "model.layers_per_stage": [1, 1, 1]})
     machines.start_workers("a0", "b1", "c2")
     machines.wait_for_exits()
-    path = run.get_worker_directory("c2") / "finished"
+    path = get_run_directory(run.get_worker_directory("c2")) / "finished"
     path.write_text(path.read_text().splitlines()[0] + "\n")  # 0.3.0 wrote only the run ID.
     machines.start_workers("c2")
     machines.wait_for_exits()

@@ -67,7 +67,8 @@ def test_train_resumes_with_a_damaged_initial_weights_digest_and_no_backup(run):
     run.configure([], {"data.initial_weights": "initial"})
     train_commits(run)
     shutil.rmtree(run.directory / "initial")  # Only run.json then has their digest.
-    (run.directory / "train/run.backup.json").unlink()  # Release 0.3.0 did not write it.
+    for path in list(run.directory.glob("train/**/record*.json")):  # Release 0.3.0 wrote none.
+        path.unlink()
     path = shutil.copytree(run.directory / "train", run.directory / "damaged") / "run.json"
     check_success(train(run))
     content = bytearray(path.read_bytes())

@@ -1,0 +1,41 @@
+# One directory per run
+
+**Problem.** Up to 0.3.1, `commits/` and `checkpoints/` belonged to whichever run `forks.json` named last. A fork moved files, and a copy
+of one moment over another combined the manifest of one run with the files of another. Three rounds of checks (F19, F97, F106, F120) each
+refused one more such mixture. None could be complete, because a path did not say which run a file belongs to. `rclone sync` of live
+directories across a rollback left a backup that no worker accepted.
+
+**Design.** `runs/INDEX-RUN_ID/` has a run's record, log and checkpoints. The history is the sequence of records. One rule gives every
+view: a file of run N at step S is in the lineage of run R if the same run computed S for both. The rule also holds for `parents/N`,
+`pinned/N` and `switch/N`, so the reader of the old layouts only lists those directories with their index.
+
+| question | options | choice |
+| --- | --- | --- |
+| The directory's name | The ID; the index and the ID | A forced repeated rollback has the ID of the abandoned fork, and would inherit its log |
+| A fork's log | Only its own steps; a copy of the inherited ones too | The copy takes about 200 bytes per step with 8 stages. `CommitLog` and its recovery stay one chain from step 1, and each start repairs the inherited part from the earlier logs |
+| What a record says of earlier runs | All their records; the previous ID | All of them grows with the square of the forks. The ID is enough to detect two histories, and to name a missing directory |
+| Whether `commits.jsonl` is stale | Compare it with the logs; a run ID in each line; a hard link; a copy per run | A line that no log has cannot be classified: it is abandoned, or the log was lost. A field changes a public format. `cp` writes through a hard link. So each line is written twice |
+| TensorBoard files | A copy per run; the run in the name | They are much larger, and one per invocation, so the name is enough. They are archived when a fork follows |
+| Event logs | One per run; the run in each line | `workers/NAME/events.jsonl` is a documented path, and its size limit is per worker |
+| Making 0.3.1 refuse | A stub `forks.json` of version 2; the metadata's version | That release reads the metadata before any write only if `checkpoints/` or `commits/` exists, so an empty `checkpoints/` stays |
+| A record that lacks the data's sources | Leave it; fill the field in later | A worker without data cannot know them. An old copy can only take the field away again, and never changes the run |
+
+One link remains. A repeated rollback computes the same states again, so a fork's origin can be chosen for the file of the twin run. `Store::Open`
+then links that file.
+
+**M20.** A run's ID covers its definition and its data, and is in the directory's name. So when every copy of a record is damaged, the definition in
+`run.json` or in a checkpoint, and the digests in `data_sources/`, can be tried until they give the ID. The parent is the run whose log has the fork's commit.
+
+**Migration.** It links, syncs, writes the records, raises the version, and removes the old names, `forks.json` last. Readers combine both layouts
+meanwhile, which also covers an old backup over a migrated directory. The checks for mixed directories stay for the old layouts: without them, a
+mixed backup that 0.3.1 refuses would be migrated as one run.
+
+**What the tests found.**
+
+- A crash during the removal of `parents/0` made the next attempt archive run 0's curve again, as run 1's.
+- After a failed last sync, a repeated call did not sync, so `forks.json` returned with the next power loss.
+- In the 8th of 30 random mixtures of five moments, only the output directory had a fork's record. `evaluate` read the state directories alone, and
+  gave the abandoned run. Wrong guess: that the order in which `fork` writes the records matters to a copy.
+
+**Tests.** `migration_test.cc` has a crash with a power loss, and a full disk, at each operation on six directories of three releases.
+`test_released_layouts.py`, `test_files_of_several_moments_yield_one_run` and `test_a_fork_resumes_with_any_one_file_damaged_or_missing` run the program.
