@@ -58,6 +58,16 @@ class ForkTest : public testing::Test {
     return copies.size() == 4;
   }
 
+  std::set<Step> ListAbandonedSteps(const WorkerName& name) {
+    std::set<Step> steps;
+    const StoreReader reader(cluster_->GetMachine(name).disk, kStateDirectory);
+    for (const CheckpointFile& file : reader.ListAllCheckpointFiles()) {
+      if (!IsInLine(reader.GetLayout()->history, file.run_index, file.step))
+        steps.insert(file.step);
+    }
+    return steps;
+  }
+
   // Returns whether the workers have replayed an earlier run on the way.
   bool RunUntilCommit(Step step) {
     bool has_replayed = false;
@@ -105,6 +115,25 @@ TEST_F(ForkTest, FinishesOnlyOnceEveryPinIsMirrored) {
   EXPECT_FALSE(node.GetStatus().stages.at(1).unmirrored_steps.empty());
   ASSERT_TRUE(cluster.RunUntil([&] { return cluster.GetMachine("a").outcome.has_value(); }, 600s));
   for (Step step(50); step < Step(119); ++step) EXPECT_TRUE(IsMirrored(step)) << step.value();
+}
+
+TEST_F(ForkTest, DeletesAbandonedStepsAtTheFirstMirroredSnapshot) {
+  Cluster& cluster = StartCluster(Step(30), /*keep_last=*/6);
+  cluster.KillWorker(cluster.GetMachine("d"));
+  cluster.PinStep(cluster.GetMachine("a"), Step(28));
+  cluster.RunFor(1s);
+  ForkRun(Step(20));
+  RunUntilCommit(Step(39));
+  EXPECT_GT(ListAbandonedSteps("a").size(), 1);
+  RunUntilCommit(Step(60));
+  for (const char* name : {"a", "b", "c"}) {
+    EXPECT_EQ(ListAbandonedSteps(name), std::set{Step(28)}) << name;
+  }
+  // This worker has missed both the pin and the rollback.
+  cluster.StartWorker(cluster.GetMachine("d"));
+  RunUntilCommit(Step(100));
+  EXPECT_EQ(ListAbandonedSteps("d"), std::set{Step(28)});
+  EXPECT_TRUE(IsMirrored(Step(20)));
 }
 
 TEST_F(ForkTest, ReportsAPinWithoutACheckpoint) {
