@@ -148,7 +148,7 @@ PinHolders::PinHolders(const PinTargets& targets, const std::set<Step>& leased_s
 void PinHolders::AddDirectories(const PinTargets& targets, const std::set<Step>& leased_steps) {
   const std::vector<fs::path> directories = FindStateDirectories(targets);
   for (const std::string& target : targets.targets) CheckIsNotEarlierStore(target);
-  ReadPinTargets(targets);  // Refuses the directories of different runs.
+  named_history_ = ReadPinTargets(targets).history;
   std::vector<fs::path> running_directories;
   for (const auto deadline = Clock::now() + kBusyDirectoryTimeout;;) {
     running_directories.clear();
@@ -220,6 +220,9 @@ std::vector<PinInventory> PinHolders::AddPins(const PinSet& pins) {
     }
   });
   std::erase(holders_, nullptr);
+  // A directory's address may be stale, and belong to a worker of another run.
+  for (const PinInventory& inventory : inventories)
+    MergeRunHistory(named_history_, inventory.history);
   if (!inventories.empty()) return inventories;
   throw Error("{}: {}", pins.empty() ? "cannot read the pins" : "no disk has confirmed the change",
               last_error);

@@ -30,7 +30,8 @@ class PinHolders {
   PinHolders(const PinTargets& targets, const std::set<Step>& leased_steps);
 
   // Adds `pins`, which may be empty, to every holder. Returns the inventory of each one that has
-  // them durably. One that fails is not asked again. Throws Error if all have failed.
+  // them durably. One that fails is not asked again. Throws Error if all have failed, or
+  // if they belong to different runs.
   std::vector<PinInventory> AddPins(const PinSet& pins);
 
   // Whether the run has no holder besides those that have answered.
@@ -48,6 +49,7 @@ class PinHolders {
                   const std::set<Step>& leased_steps);
 
   std::vector<Holder> holders_;
+  RunHistory named_history_;  // Of the named directories, and of the answers so far.
   std::unique_ptr<RetentionLease> lease_;
   std::vector<std::unique_ptr<DirectoryLock>> trainer_locks_;
   bool is_whole_run_ = false;
