@@ -328,7 +328,7 @@ class Checker:
                     )
 
     def check_archives(self):
-        """parents/N and pinned/N answer from run N's line, and keep every abandoned pin."""
+        """`--run N` answers from the lineage of run N, and every abandoned pin is kept."""
         for event in self.list_events("archive_export"):
             commit = (
                 self.get_commit(event["run_index"], event["reply"]["step"])
@@ -377,8 +377,8 @@ class Checker:
                 self.add_violation(
                     "P40 pinned_state_missing",
                     pin,
-                    f"step {step}: neither checkpoints/ nor pinned/ of any "
-                    f"worker has stages {[entry[1] for entry in states - stored_states]}",
+                    f"step {step}: no worker has stages "
+                    f"{[entry[1] for entry in states - stored_states]}",
                 )
 
     def check_crash_states(self):
@@ -390,9 +390,7 @@ class Checker:
                 for name, store in event["stores"].items()
                 if max(store["run_count"] - 1, 0) == run_index
             }
-            if any(store["is_switching"] for store in stores.values()) or self.has_disk_fault(
-                event["stores"], 0, event["time"]
-            ):
+            if self.has_disk_fault(event["stores"], 0, event["time"]):
                 continue
             step = max(store["step"] for store in stores.values())
             observed_step = self.get_observed_step(

@@ -7,6 +7,7 @@ import asyncio
 import contextlib
 import dataclasses
 import hashlib
+import itertools
 import json
 import os
 import pathlib
@@ -18,6 +19,7 @@ import subprocess
 import threading
 
 from launched_run import LaunchedRun, check_success, run_farpipe, write_toml
+from run_layout import RECORD_NAMES, find_computing_run, list_run_directories
 
 WORKER_PORT, MONITOR_PORT, PROXY_PORT = 25400, 25401, 25402
 CHECKPOINT_PATTERN = re.compile(r"step0*(\d+)-stage(\d+)-([0-9a-f]+)\.checkpoint$")
@@ -51,20 +53,36 @@ def read_intact_commits(path):
     return [row for row in rows if isinstance(row, dict) and "step" in row]
 
 
-def read_newest_runs(directory):
-    """Returns the `runs` of a directory's newest intact fork history, or [] if it has none."""
-    for name in ("forks.pending.json", "forks.json"):
+def read_record(run_directory):
+    """Returns the first copy that is valid JSON. An inverted byte is never valid in ASCII."""
+    for name in RECORD_NAMES:
         with contextlib.suppress(OSError, ValueError):
-            return json.loads((directory / name).read_text())["runs"]
-    return []
+            return json.loads((run_directory / name).read_text(encoding="ascii"))
+    return None
+
+
+def read_newest_runs(directory):
+    """Returns the intact records of a forked history, or [] if the directory has no fork."""
+    records = list(itertools.takewhile(bool, map(read_record, list_run_directories(directory))))
+    return records if len(records) > 1 else []
+
+
+def list_checkpoints_by_run(directory):
+    """Returns [step, stage, digest] for each checkpoint, by the index of the computing run."""
+    entries = {}
+    for run_directory in list_run_directories(directory):
+        with contextlib.suppress(OSError):
+            matches = map(CHECKPOINT_PATTERN.match, os.listdir(run_directory / "checkpoints"))
+            entries[int(run_directory.name.split("-")[0])] = sorted(
+                [int(match[1]), int(match[2]), match[3]] for match in matches if match)
+    return entries
 
 
 def list_checkpoints(directory):
-    """Returns [step, stage, digest] for each checkpoint file of a store."""
-    with contextlib.suppress(OSError):
-        matches = map(CHECKPOINT_PATTERN.match, os.listdir(directory / "checkpoints"))
-        return sorted([int(match[1]), int(match[2]), match[3]] for match in matches if match)
-    return []
+    """Returns those entries for the lineage of the current run."""
+    entries_by_run, runs = list_checkpoints_by_run(directory), read_newest_runs(directory)
+    return sorted(entry for index, entries in entries_by_run.items() for entry in entries
+                  if index == find_computing_run(runs, max(len(runs) - 1, 0), entry[0]))
 
 
 def describe_export(directory):

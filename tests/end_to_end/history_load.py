@@ -31,16 +31,19 @@ from history_cluster import (
     Cluster,
     describe_export,
     list_checkpoints,
+    list_checkpoints_by_run,
     read_intact_commits,
     read_newest_runs,
 )
 from history_reference import ReferenceRecorder
 from launched_run import run_farpipe
+from run_layout import list_run_directories
 
 FAULT_KINDS = (
     "kill,kill,terminate,kill_site,kill_all,pause,pause,partition,partition,empty_disk,"
-    "empty_site_disk,stale_disk,remove_parents,damage,damage,empty_stage_disk"
+    "empty_site_disk,stale_disk,mixed_disk,damage,damage,empty_stage_disk"
 )
+BACKUP_FAULTS = ("stale_disk", "mixed_disk")
 PROGRESS_TIMEOUT = 45
 
 
@@ -106,7 +109,9 @@ class Load:
         self.directory_client_count, self.is_changing_disk = 0, False
         self.process_lock = threading.RLock()  # Serializes starts, signals and disk faults.
         self.fork_lock = threading.Lock()  # Simultaneous forks refuse each other (P46).
+        self.start_generator = random.Random(f"{options.seed}-start")
         self.fork_count, self.known_steps = 0, set()
+        self.requested_settings = {}  # The last value that any fork has asked for.
 
     def record_event(self, kind, **fields):
         event = {"kind": kind, "time": time.time(), **fields}
@@ -139,11 +144,24 @@ class Load:
                 self.is_changing_disk = False
                 self.disk_lock.notify_all()
 
+    def choose_stale_arguments(self, worker):
+        """Returns the learning rate of some earlier fork, which must change nothing."""
+        if not (runs := read_newest_runs(worker.directory)) or self.start_generator.random() < 0.5:
+            return []
+        lines = self.start_generator.choice(runs)["definition"]
+        return [
+            "--set=" + line.replace(" ", "")
+            for line in lines
+            if line.startswith("optimizer.learning_rate ")
+        ]
+
     def start_workers(self, workers, *extra_arguments):
         with self.process_lock:
             for worker in workers:
                 if not worker.is_running():
-                    self.cluster.start_worker(worker, *extra_arguments)
+                    self.cluster.start_worker(
+                        worker, *extra_arguments, *self.choose_stale_arguments(worker)
+                    )
                     self.record_event("start", worker=worker.name, pid=worker.process.pid)
                     threading.Thread(
                         target=self.record_exit, args=(worker.name, worker.process), daemon=True
@@ -259,33 +277,28 @@ class Load:
         )
 
     def request_archive_export(self, generator):
-        paths = [
-            path
-            for worker in self.workers
-            for pattern in ("parents/*", "pinned/*")
-            for path in worker.directory.glob(pattern)
-        ]
-        if not (
-            sources := sorted(
-                {f"{path.parent.name}/{path.name}" for path in paths if path.name.isdigit()}
-            )
-        ):
-            return
-        source, output = generator.choice(sources), self.directory / "export-archive"
+        """Exports a step that some run has computed, abandoned or not, with --run."""
+        output = self.directory / "export-archive"
         with self.use_directories():
-            directories = [
-                worker.directory / source
-                for worker in self.workers
-                if (worker.directory / source).exists()
-            ]
-            steps = [entry[0] for directory in directories for entry in list_checkpoints(directory)]
+            stored_steps = sorted(
+                {
+                    (index, entry[0])
+                    for worker in self.workers
+                    for index, entries in list_checkpoints_by_run(worker.directory).items()
+                    for entry in entries
+                }
+            )
+            if not stored_steps:
+                return
+            run_index, step = generator.choice(stored_steps)
+            directories = [worker.directory for worker in self.workers]
             result = run_farpipe(
-                "export", *directories, "--output", output, "--step", generator.choice(steps or [1])
+                "export", *directories, "--output", output, "--run", run_index, "--step", step
             )
         self.record_event(
             "archive_export",
-            source=source,
-            run_index=int(source.split("/")[1]),
+            source=f"run {run_index}",
+            run_index=run_index,
             status=result.returncode,
             stderr=result.stderr,
             reply=describe_export(output) if result.returncode == 0 else None,
@@ -296,8 +309,8 @@ class Load:
         self.send_request("verify", targets, False, ["--threads", 1])
 
     def request_pin(self, generator):
-        worker = generator.choice(self.workers)
-        listing = self.send_request("pin", [worker], False)
+        worker, by_address = generator.choice(self.workers), generator.random() < 0.5
+        listing = self.send_request("pin", [worker], by_address)
         steps = [
             int(step)
             for step in re.findall(r"^step (\d+): stages", listing["stdout"], re.M)
@@ -309,80 +322,28 @@ class Load:
         if pinned_steps and generator.random() < 0.25:
             step = generator.choice(pinned_steps)
             self.send_request(
-                "pin", [worker], False, ["--remove", "--step", step], step=step, removes=True
+                "pin", [worker], by_address, ["--remove", "--step", step], step=step, removes=True
             )
         elif steps:
             step = generator.choice(steps[-2:])
-            self.send_request("pin", [worker], False, ["--step", step], step=step, removes=False)
+            self.send_request(
+                "pin", [worker], by_address, ["--step", step], step=step, removes=False
+            )
 
     def request_fork(self, generator, final_step=None):
         with self.fork_lock:
             return self.send_fork(generator, final_step)
 
-    def restart_with_fork(self, generator):
-        """Starts the stopped workers with --fork-at (P44), if their histories are equal."""
-        with self.use_directories():
-            versions = {
-                (len(read_newest_runs(worker.directory)), self.cluster.get_logged_step(worker))
-                for worker in self.workers
-            }
-            checkpoints = [
-                entry for worker in self.workers for entry in list_checkpoints(worker.directory)
-            ]
-        if len(versions) > 1:
-            return
-        (run_count, last_step), start_time = versions.pop(), time.time()
-        stage_count = len({entry[1] for entry in checkpoints})
-        steps = [
-            step
-            for step in sorted({entry[0] for entry in checkpoints})
-            if step <= last_step
-            and len({entry[1] for entry in checkpoints if entry[0] == step}) == stage_count
-        ]
-        if not steps:
-            return
-        self.fork_count += 1
-        step, rate = generator.choice(steps[-5:]), round(0.01 + self.fork_count * 1e-4, 6)
-        self.start_workers(
-            self.workers, "--fork-at", step, "--set", f"optimizer.learning_rate={rate}"
-        )
-        poll_until(
-            lambda: all(
-                len(read_newest_runs(worker.directory)) > max(run_count, 1)
-                for worker in self.workers
-            ),
-            20,
-        )
-        runs = max((read_newest_runs(worker.directory) for worker in self.workers), key=len)
-        switched_names = [
-            worker.name
-            for worker in self.workers
-            if len(read_newest_runs(worker.directory)) > max(run_count, 1)
-        ]
-        stdout = ""
-        if switched_names:  # The checker parses the output of `farpipe fork`.
-            fork, parent = runs[-1], runs[runs[-1]["parent_index"]]
-            stdout = (
-                f"Run {fork['run_id']} is a fork of run {parent['run_id']} at step "
-                f"{fork['fork_step']}. {len(switched_names)} workers have switched."
-            )
-        self.record_event(
-            "request",
-            command="fork",
-            is_restart=True,
-            targets=switched_names,
-            by_address=False,
-            arguments=[],
-            start=start_time,
-            end=time.time(),
-            status=int(not switched_names),
-            stdout=stdout,
-            stderr="",
-            step=step,
-            settings={"optimizer.learning_rate": rate},
-        )
+    def fork_paused_workers(self, generator):
+        """Starts the stopped workers with --paused, forks them, and stops them (P44)."""
+        self.start_workers(self.workers, "--paused")
+        poll_until(lambda: all(map(self.cluster.get_status, self.workers)), 20)
+        self.send_fork(generator, None, is_restart=True)
+        for worker in self.workers:
+            self.cluster.signal_worker(worker, signal.SIGTERM)
+        poll_until(lambda: not any(worker.is_running() for worker in self.workers), 15)
 
-    def send_fork(self, generator, final_step):
+    def send_fork(self, generator, final_step, **fields):
         # A fork through a worker that missed the previous fork would conflict with it.
         with self.use_directories():
             run_counts = {
@@ -418,6 +379,10 @@ class Load:
                 )
             if self.known_steps and generator.random() < 0.6:
                 step = generator.choice(sorted(self.known_steps)[-12:])
+                # The other rollbacks must be refused if they abandon a change.
+                if generator.random() < 0.8:
+                    settings = {**self.requested_settings, **settings}
+            self.requested_settings.update(settings)
         arguments = [
             text for key, value in settings.items() for text in ("--set", f"{key}={value}")
         ]
@@ -429,6 +394,7 @@ class Load:
             arguments,
             step=step,
             settings=settings,
+            **fields,
         )
         if request["status"] == 0 and not final_step and generator.random() < 0.5:
             generator.choice(
@@ -457,7 +423,7 @@ class Load:
                     self.record_crash_state()
                     if generator.random() < 0.4 and self.fork_lock.acquire(blocking=False):
                         try:
-                            self.restart_with_fork(generator)
+                            self.fork_paused_workers(generator)
                         finally:
                             self.fork_lock.release()
                 self.start_workers(generator.sample(self.workers, len(self.workers)))
@@ -473,45 +439,47 @@ class Load:
     # Faults
 
     def list_all_checkpoints(self, worker):
-        stores = [
-            worker.directory,
-            *worker.directory.glob("parents/*"),
-            *worker.directory.glob("pinned/*"),
-        ]
-        return {tuple(entry) for store in stores for entry in list_checkpoints(store)}
+        entries_by_run = list_checkpoints_by_run(worker.directory)
+        return {tuple(entry) for entries in entries_by_run.values() for entry in entries}
 
     def replace_disk(self, kind, worker):
-        """Empties or restores a state directory, unless only it has the newest fork."""
+        """Empties or restores a state directory, unless only it has the newest fork.
+
+        A "mixed_disk" has the backup copied over its newer files.
+        """
         others = [other for other in self.workers if other is not worker]
         if len(read_newest_runs(worker.directory)) > max(
             len(read_newest_runs(other.directory)) for other in others
         ):
             return
         backup = self.directory / f"backup-{worker.name}"
-        if kind == "stale_disk" and not backup.exists():
+        if kind in BACKUP_FAULTS and not backup.exists():
             subprocess.run(["cp", "-a", worker.directory, backup], capture_output=True)
             return
         only_copies = self.list_all_checkpoints(worker).difference(
             *map(self.list_all_checkpoints, others)
         )
-        shutil.rmtree(worker.directory, ignore_errors=True)
-        if kind == "stale_disk":
-            subprocess.run(["cp", "-a", backup, worker.directory], check=True)
+        if kind == "mixed_disk":
+            only_copies = set()
+        else:
+            shutil.rmtree(worker.directory, ignore_errors=True)
+        if kind in BACKUP_FAULTS:
+            subprocess.run(["cp", "-aT", backup, worker.directory], check=True)
         self.record_event("disk", worker=worker.name, fault=kind, only_copies=sorted(only_copies))
 
     def damage_file(self, generator, worker):
         """Inverts one byte of one file of a stopped worker."""
         pattern = generator.choice(
             [
-                "checkpoints/*.checkpoint",
-                "checkpoints/*.checkpoint",
-                "commits/*.log",
-                "commits/*.log",
+                "runs/*/checkpoints/*.checkpoint",
+                "runs/*/checkpoints/*.checkpoint",
+                "runs/*/commits/*.log",
+                "runs/*/commits/*.log",
                 "commits.jsonl",
-                "forks.json",
+                "runs/*/record.json",
                 "metadata",
                 "retention",
-                "identity.json",
+                "inputs/*",
             ]
         )
         if not (
@@ -547,7 +515,6 @@ class Load:
             stores[worker.name] = {
                 "run_count": len(read_newest_runs(worker.directory)),
                 "checkpoints": list_checkpoints(worker.directory),
-                "is_switching": (worker.directory / "forks.pending.json").exists(),
                 "step": (json.loads(result.stdout or "{}").get("last_commit") or {}).get("step", 0),
             }
         self.record_event("crash_state", stores=stores)
@@ -559,11 +526,10 @@ class Load:
         workers = {
             "kill_site": site_workers,
             "empty_site_disk": site_workers,
-            "remove_parents": self.workers,
             "kill_all": self.workers,
             "partition": generator.choice([[worker], site_workers]),
         }.get(kind, [worker])
-        if kind == "stale_disk" and (
+        if kind in BACKUP_FAULTS and (
             names := [path.name[7:] for path in self.directory.glob("backup-*")]
         ):
             workers = [self.cluster.workers[names[0]]]
@@ -589,11 +555,6 @@ class Load:
                 mode = generator.choice(["two_way", "two_way", "one_way", "partial"])
                 peer_names = other_names[1:] if mode == "partial" else other_names
                 self.cluster.network.partition_workers(names, peer_names, mode == "one_way")
-            elif kind == "remove_parents":
-                with self.change_disks():
-                    for worker in workers:
-                        if not (worker.directory / "forks.pending.json").exists():
-                            shutil.rmtree(worker.directory / "parents", ignore_errors=True)
             elif kind == "terminate":
                 self.cluster.signal_worker(worker, signal.SIGTERM)
                 poll_until(lambda: not worker.is_running(), 15)
@@ -666,12 +627,10 @@ class Load:
                 ],
                 commits=read_intact_commits(worker.directory / "commits.jsonl"),
                 parent_commits={
-                    path.parent.name: read_intact_commits(path)
-                    for path in worker.directory.glob("parents/*/commits.jsonl")
+                    index: read_intact_commits(path / "commits.jsonl")
+                    for index, path in enumerate(list_run_directories(worker.directory)[:-1])
                 },
-                pinned={
-                    path.name: list_checkpoints(path) for path in worker.directory.glob("pinned/*")
-                },
+                pinned=list_checkpoints_by_run(worker.directory),
                 pins=sorted(path.name for path in worker.directory.glob("pins/*")),
             )
 

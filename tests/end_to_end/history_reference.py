@@ -12,7 +12,7 @@ from history_cluster import (
     list_checkpoints,
     read_intact_commits,
 )
-from launched_run import BINARY, run_farpipe
+from launched_run import BINARY, check_success, run_farpipe
 
 
 class ReferenceRecorder:
@@ -47,7 +47,7 @@ class ReferenceRecorder:
                 )
         return last_steps
 
-    def train_reference(self, output, arguments, last_step):
+    def train_reference(self, output, last_step):
         command = [
             BINARY,
             "train",
@@ -60,7 +60,6 @@ class ReferenceRecorder:
             "checkpoint.keep_last=1000",
             "--set",
             "checkpoint.commit_every=1",
-            *arguments,
         ]
         process = subprocess.Popen(
             list(map(str, command)), stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True
@@ -91,18 +90,16 @@ class ReferenceRecorder:
             for event in self.events
             if event.get("command") in ("export", "evaluate", "generate") and event["status"] == 0
         ]
-        settings = {}
         try:
             for index, run in enumerate(runs):
-                output, arguments = root / str(index), []
+                output = root / str(index)
                 if index > 0:
-                    # P45: the requested settings of all forks apply, not the stored definition.
+                    # P45: the origin's settings and the requested ones apply, not the stored ones.
                     rate = next(
                         line.split(" = ")[1]
                         for line in run["definition"]
                         if line.startswith("optimizer.learning_rate ")
                     )
-                    settings.update(fork_settings[rate])
                     prefix = f"step{run['fork_step']:09}-"
                     shutil.copytree(
                         root / str(run["parent_index"]),
@@ -113,14 +110,17 @@ class ReferenceRecorder:
                             if name.endswith(".checkpoint") and not name.startswith(prefix)
                         ],
                     )
-                    arguments = ["--fork-at", run["fork_step"]]
-                    arguments += [
-                        text
-                        for key, value in settings.items()
-                        for text in ("--set", f"{key}={value}", "--revert", key)
-                    ]
+                    check_success(
+                        run_farpipe(
+                            "fork",
+                            output,
+                            "--fork-at",
+                            run["fork_step"],
+                            *(f"--set={key}={value}" for key, value in fork_settings[rate].items()),
+                        )
+                    )
                 message = self.train_reference(
-                    output, arguments, max(last_steps[index], run["fork_step"]) + 15
+                    output, max(last_steps[index], run["fork_step"]) + 15
                 )
                 commits = {
                     commit["step"]: commit
