@@ -10,6 +10,6 @@ keeps wrong steps. If the other worker is killed instead, `status` names step 1.
 `InvalidationLog::RecordExcludedWorker` reads only the excluded worker's record. The next leader stores the first step of its own term.
 
 **Fix.** An exclusion takes the earliest step in the records of all workers of that machine, unreachable ones included, and two reports for one run
-merge to the earlier step. H114 has the remaining limit.
+merge to the earlier step. The fix of H114 has replaced this mechanism.
 
 **Test.** `test_advice_names_the_first_unaudited_step_of_the_machine`.

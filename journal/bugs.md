@@ -150,6 +150,8 @@ Each fixed or attempted bug has a file `bug-ID-*.md`, which also names the limit
 |M98|fixed|P39|A pin in `parents/N` is confirmed, and lost with `parents/`|
 |M106|fixed|P39|The replication of one pin confirms another|
 |M123|fixed|P74|`verify` reports a false violation while a worker's log append is pending|
+|M202|fixed|B1|New workers count as copies while they fetch the commit log, so losing the old site takes commits back|
+|M203|fixed|P72|Workers exit 0 with the final step or a snapshot in one site, and such a snapshot is not always named|
 |A1|fixed|B4|A read error on one worker's token file makes every worker exit 1. Known: so do two unrelated transient errors of one microbatch|
 |A2|fixed|B4|One worker's hung token read, or hung compute thread, stalls the run without limit|
 |A3|fixed|B4, P27|A stage whose only replica is a guest is lost at a restart or a fork, and the run stalls for good|
@@ -300,7 +302,7 @@ Each fixed or attempted bug has a file `bug-ID-*.md`, which also names the limit
 |H92|fixed|P1|Replacing an excluded worker hides its wrong commits|
 |H100|fixed|P1|The advice to roll back names too late a step if the faulty machine's leader was lost|
 |H101|fixed|B4, P32|One machine's NaN in a projector update stalls the run, and then ends it|
-|H114|partly fixed|P1|The advice to roll back names too late a step if the faulty machine's first leader was replaced|
+|H114|fixed|P1|The advice to roll back names too late a step if the faulty machine's first leader was replaced|
 |L1|fixed|B5|The defaults (Muon, subspace) lose 3.0 to 5.0% at widths 64 and 128 with a 4x feed-forward layer and a small vocabulary, without a notice|
 |L2|partly fixed|B5|Known: a standard model with few tokens per step. SmolLM2 loses 3.0% with 16,384 and 8% with 8,192|
 |L3|partly fixed|B5|Known: a standard model from scratch at width 128 loses 3.3 to 5.2%, in part without a notice|

@@ -162,7 +162,8 @@ void LocalWorker::HandleExit(ExitStatus status, bool has_progressed) {
       status.signal_number == 0 && status.exit_code == kWorkerDivergedExitStatus;
   failure_kind_ = has_diverged ? FailureKind::kDivergence : FailureKind::kOther;
   if (status.signal_number == 0) {
-    const bool has_ended = status.exit_code == 0 || status.exit_code == kWorkerStoppedExitStatus;
+    const bool has_ended = status.exit_code == 0 || status.exit_code == kWorkerStoppedExitStatus ||
+                           status.exit_code == kWorkerUnmirroredExitStatus;
     state_ = has_ended ? State::kEnded : State::kFailed;
     exit_description_ = has_ended ? "" : ReadLastLine(directory() / kWorkerOutputName);
     return;

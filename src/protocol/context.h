@@ -46,7 +46,6 @@ struct Context {
   Digest epoch;
   // Of the set of excluded workers. Uncommitted records that predate an exclusion are void too.
   Digest exclusions_digest;
-  std::optional<RunStep> first_unaudited_step;  // See WorkerInfo.
   bool has_completion = false;  // A job has completed since the last reconciliation.
   // Set by any state machine that finds that the run cannot continue correctly.
   std::optional<RunFailure> run_failure;
@@ -73,8 +72,11 @@ struct Context {
   // See EndRecord.
   std::set<std::string> final_sites;
   std::set<Step> unmirrored_steps;
+  std::set<Step> marker_unmirrored_steps;
   PinSet checked_pins;
-  bool is_finished = false;  // See Termination.
+  bool is_finished = false;  // See FinishTracker.
+  // At the end of the run: a known worker is unreachable, or cannot report its checkpoints.
+  bool has_unavailable_worker = false;
   // Covers the reachable processes and the condition of their disks.
   uint64_t members_checksum = 0;
   Time other_site_contact_time = Time::min();  // When a second site was last reachable.
@@ -96,6 +98,13 @@ struct Context {
       options.has_home_stage ? std::set{options.stage} : std::set<Stage>();
 
   const WorkerName& GetName() const { return options.name; }
+  MachineId GetMachineId() const {
+    return options.machine.empty() ? kUnsharedMachine : ComputeDigest(AsBytes(options.machine)).low;
+  }
+  // Of a finished run. A mirror that the leaders have found replaces what the markers say.
+  const std::set<Step>& GetUnmirroredSteps() const {
+    return final_sites.size() > 1 ? unmirrored_steps : marker_unmirrored_steps;
+  }
   const TrainingSettings& GetTraining() const { return options.definition->training; }
   int GetStageCount() const { return options.definition->GetStageCount(); }
   bool IsCrashLooping() const { return interrupted_process_count >= kMinCrashLoopProcessCount; }

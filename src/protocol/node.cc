@@ -53,7 +53,6 @@ struct Node::Implementation {
   void DispatchFrames();
   void DispatchLoopbackPackets();
   void MergeOwnExclusions();
-  void AdoptUnauditedStep();
   void ApplyExclusions();
   void MarkAllChanged();
   void Reconcile();
@@ -82,8 +81,11 @@ struct Node::Implementation {
   ReplicaSet replicas{context, overlay, disk, ledger, checkpoint_manager, shared_files, inboxes};
   LeaderReporter reporter{context, overlay, disk, ledger, checkpoint_manager, replicas};
   StatusService status{context, overlay, disk, ledger, invalidations, inboxes};
-  NodeMetadata metadata{context, overlay, disk, invalidations, status.roster()};
-  Termination termination{context, overlay, disk, ledger, invalidations, checkpoint_manager};
+  SiteTracker sites{context, overlay, disk, ledger, status.roster()};
+  NodeMetadata metadata{
+      context, overlay, disk, invalidations, status.roster(), ledger.unaudited_steps(), sites};
+  FinishTracker finish{context, overlay, disk, ledger, checkpoint_manager, sites};
+  Termination termination{context, overlay, ledger, invalidations, finish};
   std::function<void(const WorkerName&, const RelayedQuery&)> relayed_query_handler;
   std::map<Stage, Leader> leaders;
   std::optional<Coordinator> coordinator;
@@ -128,7 +130,7 @@ void Node::Implementation::OpenStore() {
             on_planned();
             may_have_computed |= !contents.metadata.empty() || !contents.recent_commits.empty();
             OnStoreOpened(contents);
-            if (marker) termination.OnFinishedMarkerFound(*marker);
+            if (marker) finish.OnFinishedMarkerFound(*marker);
           };
         } catch (const IncompatibilityError& error) {
           return fail_locally(error);
@@ -187,7 +189,8 @@ void Node::Implementation::DispatchPacket(Packet packet, const SharedBytes& payl
           invalidations.Merge(gossip.invalidations);
         }
         invalidations.MergeSuspicions(gossip.suspicions);
-        termination.OnGossip(source, gossip);
+        sites.AddSites(gossip.absent_sites);
+        finish.OnGossip(source, gossip);
         ledger.OnPeerAgreedStep(source, gossip.agreed_step);
         overlay.OnMembershipDigest(source, gossip.membership_digest);
       },
@@ -298,7 +301,7 @@ void Node::Implementation::Reconcile() {
   shared_files.ReplicateFiles();
   needs_reconcile |= context.hosted_stages != previous_stages;
   overlay.PublishGossip(ledger.GetAgreedStep(), invalidations.List(), invalidations.suspicions(),
-                        termination.GetEndRecord());
+                        finish.GetEndRecord(), sites.ListAbsentSites());
   status.ExchangeStatus();
 }
 
@@ -335,24 +338,11 @@ void Node::Implementation::MergeOwnExclusions() {
   if (disk.IsOpen() && !may_have_computed) invalidations.ReadmitWorker(context.GetName());
 }
 
-// Every worker of a machine stores its first unaudited step, which then outlasts the leader.
-void Node::Implementation::AdoptUnauditedStep() {
-  const WorkerInfo* self = membership.FindRecord(context.GetName());
-  if (self == nullptr || self->machine_id == kUnsharedMachine) return;
-  std::optional<RunStep>& first = context.first_unaudited_step;
-  for (const WorkerInfo* worker : membership.ListReachable()) {
-    const std::optional<RunStep>& step = worker->first_unaudited_step;
-    if (step && AreOnOneMachine(*worker, *self) && (!first || *step < *first)) first = step;
-  }
-}
-
 void Node::Implementation::ApplyExclusions() {
   const std::set<WorkerName> excluded = invalidations.ListExcluded();
   for (const WorkerName& name : excluded) {
     if (const WorkerInfo* worker = membership.FindRecord(name)) {
-      std::vector<const WorkerInfo*> workers = membership.ListReachable();
-      std::ranges::copy(membership.ListUnreachable(), std::back_inserter(workers));
-      invalidations.RecordExcludedWorker(*worker, ledger.GetCommittedStep(), std::move(workers));
+      invalidations.RecordExcludedWorker(*worker);
     }
   }
   ledger.ApplyExclusions();
@@ -377,10 +367,9 @@ Time Node::Implementation::RunRound() {
                               ? std::string(kPausedDiskError)
                               : disk.GetError());
   const Time overlay_time = overlay.UpdateSessions();
-  termination.ObserveMembers();
+  sites.ObserveMembers();
   if (std::exchange(membership_version, membership.GetVersion()) != membership.GetVersion()) {
     MarkAllChanged();
-    AdoptUnauditedStep();
   }
   if (std::exchange(agreed_step, ledger.GetAgreedStep()) != ledger.GetAgreedStep()) {
     MarkAllChanged();
@@ -417,6 +406,7 @@ Time Node::Implementation::ProcessInputs(Time now) {
   Time overlay_time = RunRound();
   for (int round = 1; round < kMaxRoundCount && needs_reconcile; ++round) overlay_time = RunRound();
   if (stop_saver.SaveBeforeStop()) termination.RequestStop();
+  finish.UpdateFinishedState();
   termination.UpdateTermination(ledger.IsAppending() || pins.IsBusy() || abandoned_runs.IsBusy() ||
                                 checkpoint_manager.IsBusy() || metadata.IsSaving());
   overlay_time = std::min(overlay_time, overlay.FlushBundles());
@@ -444,14 +434,15 @@ void Node::OnSessionOpened(const WorkerName& peer) {
   // The bundles of an earlier session cannot be decoded in this one.
   std::erase_if(implementation_->frames, [&](const auto& entry) { return entry.first == peer; });
   implementation_->overlay.OnSessionOpened(peer);
-  implementation_->termination.OnSessionOpened(peer);
+  implementation_->finish.OnSessionOpened(peer);
+  implementation_->ledger.unaudited_steps().OnSessionOpened(peer);
   implementation_->pins.OnSessionOpened(peer);
   implementation_->needs_reconcile = true;
 }
 
 void Node::OnSessionClosed(const WorkerName& peer) {
   implementation_->overlay.OnSessionClosed(peer);
-  implementation_->termination.OnSessionClosed(peer);
+  implementation_->finish.OnSessionClosed(peer);
   implementation_->status.OnSessionClosed(peer);
 }
 

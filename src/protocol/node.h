@@ -77,6 +77,8 @@ struct NodeOutcome {
   Kind kind = Kind::kFinished;
   std::string message;
   FailureKind failure_kind = FailureKind::kOther;
+  // With kFinished: the run has had several sites, and releasing one may lose a retained step.
+  bool is_unmirrored = false;
 };
 
 // One worker's whole protocol: a state machine with no I/O, threads or clock. The host delivers

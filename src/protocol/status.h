@@ -121,7 +121,7 @@ struct RunStatus {
   // Of the pinned steps that a rollback has abandoned.
   std::set<int64_t> unmirrored_abandoned_pins;
   std::set<int64_t> lost_abandoned_pins;
-  // See InvalidationLog::DescribeUnauditedExclusions. These outlast the entries of `workers`.
+  // See DescribeRollbacks. These outlast the entries of `workers`.
   std::map<WorkerName, std::string> unaudited_exclusions;
   FARPIPE_FIELDS(reporter, run_id, final_step, last_commit, last_agreed, phase, waiting_for, stages,
                  workers, conditions, replicas, boundary_creep, links, train_token_count,

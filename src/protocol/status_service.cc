@@ -6,6 +6,7 @@
 #include <tuple>
 
 #include "protocol/batching.h"
+#include "protocol/commit/rollback_advice.h"
 #include "protocol/durability/shared_file_rule.h"
 
 namespace farpipe {
@@ -175,10 +176,11 @@ void StatusService::AddSilentWorkers(RunStatus& status) const {
   }
   for (const RosterEntry& worker : roster_.ListAbsentWorkers()) {
     const bool is_excluded = excluded.contains(worker.name);
+    const std::string* advice = FindOrNull(status.unaudited_exclusions, worker.name);
+    const std::string cause = advice != nullptr ? *advice : "its results were wrong";
     status.workers.push_back({worker.name, worker.stage, worker.site, worker.address,
                               is_excluded ? "excluded" : "unreachable",
-                              is_excluded ? invalidations_.DescribeExclusion(worker.name)
-                                          : overlay_.dialer().GetFailure(worker.address)});
+                              is_excluded ? cause : overlay_.dialer().GetFailure(worker.address)});
     status.workers.back().unreachable_seconds = 1e-3 * static_cast<double>(worker.absence_ms);
     status.workers.back().hosted_stages = worker.hosted_stages;
   }
@@ -237,8 +239,8 @@ void StatusService::DescribeEnd(const std::vector<Stage>& missing_stages, RunSta
     status.phase = "finished";
     // The leaders may have exited.
     for (StageStatus& stage : status.stages) {
-      stage.unmirrored_steps.assign(context_.unmirrored_steps.begin(),
-                                    context_.unmirrored_steps.end());
+      stage.unmirrored_steps.assign(context_.GetUnmirroredSteps().begin(),
+                                    context_.GetUnmirroredSteps().end());
     }
   } else if (missing_stages.empty()) {
     status.phase = "mirroring";
@@ -272,7 +274,7 @@ RunStatus StatusService::GetStatus(bool polls_leaders) {
   const WorkerList& members = overlay_.membership().ListReachable();
   status.unmirrored_abandoned_pins = ListUnmirroredAbandonedPins(members);
   status.lost_abandoned_pins = ListLostAbandonedPins(context_, members);
-  status.unaudited_exclusions = invalidations_.DescribeUnauditedExclusions();
+  status.unaudited_exclusions = DescribeRollbacks(context_, invalidations_, ledger_);
   AddSilentWorkers(status);
   AddConditionsAndLinks(overlay_.membership(), status);
 

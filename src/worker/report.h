@@ -16,6 +16,8 @@ namespace farpipe {
 inline constexpr int kWorkerStoppedExitStatus = 3;
 // Replaces 1 for FailureKind::kDivergence, only with --report-fd.
 inline constexpr int kWorkerDivergedExitStatus = 4;
+// Replaces 0 for NodeOutcome::is_unmirrored.
+inline constexpr int kWorkerUnmirroredExitStatus = 5;
 // If this is set, a worker waits even for a suspended launcher, which has faults to apply.
 inline constexpr const char* kFaultScheduleVariable = "FARPIPE_HAS_FAULT_SCHEDULE";
 

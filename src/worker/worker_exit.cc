@@ -117,6 +117,7 @@ void WorkerExit::ExitProcess(NodeOutcome outcome) {
     std::raise(signal_number_);
   }
   if (outcome.kind == NodeOutcome::Kind::kStopped) std::_Exit(kWorkerStoppedExitStatus);
+  if (outcome.is_unmirrored) std::_Exit(kWorkerUnmirroredExitStatus);
   if (has_diverged && options.IsLaunched()) std::_Exit(kWorkerDivergedExitStatus);
   std::_Exit(has_failed ? EXIT_FAILURE : EXIT_SUCCESS);
 }

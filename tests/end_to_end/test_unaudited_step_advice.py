@@ -1,6 +1,7 @@
 """The advice to roll back must name the first step that the faulty machine committed alone."""
 
 import re
+import shutil
 
 import pytest
 from launched_run import ENDLESS_RUN, FIXED_STAGES, TIMEOUT_SECONDS
@@ -41,3 +42,49 @@ def test_advice_names_the_first_unaudited_step_of_the_machine(
         return
     advised_step = read_advised_step(run, cluster, "s1a", "s1b")
     assert advised_step == 1
+
+
+@pytest.mark.parametrize("restarts_witness", [False, True])
+def test_advice_survives_a_replacement_before_the_next_worker_of_the_machine(
+        run, cluster, restarts_witness):  # noqa: F811
+    """No two workers of the faulty machine overlap, and the first one's directory is erased."""
+    def wait_for_commits(count):
+        assert cluster.wait_for_step("s0a", len(cluster.read_commits("s0a")) + count)
+
+    def kill_worker(name):
+        cluster.processes[name].kill()
+        cluster.processes[name].wait()
+
+    settings = {**ENDLESS_RUN, **FIXED_STAGES, "runtime.replay_delay_ms": 2000}
+    cluster.configure(["s0a", "s1a"], settings)
+    cluster.start_worker("s0a")
+    cluster.start_worker("s1a")
+    wait_for_commits(7)
+    kill_worker("s1a")
+    shutil.rmtree(run.get_worker_directory("s1a"))
+    # The name has run on a healthy machine, and now runs three times on the faulty one.
+    for _ in range(2):
+        cluster.start_worker("s1a", machine="faulty", fault_name="update_rounding")
+        # The healthy machine's uncommitted steps would contradict an earlier fault.
+        wait_for_commits(4)
+        cluster.switch_path.touch()
+        wait_for_commits(8)
+        kill_worker("s1a")
+        shutil.rmtree(run.get_worker_directory("s1a"))
+    if restarts_witness:
+        kill_worker("s0a")
+        cluster.start_worker("s0a")
+    cluster.start_worker("s1a", machine="faulty", fault_name="update_rounding")
+    wait_for_commits(3)
+    cluster.configure(["s1c", "s1d"], settings)
+    for name in ["s1c", "s1d"]:
+        cluster.start_worker(name)
+    assert cluster.processes["s1a"].wait(TIMEOUT_SECONDS) == 1
+    wait_for_commits(3)
+    advice = cluster.read_status("s0a")["unaudited_exclusions"]["s1a"]
+    commits = cluster.read_commits("s0a")
+    expected_commits = run.compute_reference_commits(len(commits))
+    wrong_step = next(commit["step"] for commit, expected in zip(commits, expected_commits)
+                      if commit["digest"] != expected["digest"])
+    assert 7 < int(re.search(r"from step (\d+) on", advice)[1]) <= wrong_step
+    assert 0 < int(re.search(r"`farpipe fork --fork-at (\d+) ", advice)[1]) < wrong_step

@@ -468,6 +468,28 @@ TEST(CommitRuleTest, AStepWithoutACheckpointIsAuditedButNotDurable) {
   EXPECT_EQ(DecideReceipt(facts.evidence, facts.requirements), ReceiptDecision(kTaskAudit));
 }
 
+TEST(CommitRuleTest, NamesEachMachineWhoseResultNoOtherHasReproduced) {
+  const auto list_machines = [](const std::function<void(Facts&)>& change) {
+    Facts facts;
+    facts.evidence.machines = {{"a", 7}, {"b", 8}};
+    change(facts);
+    return ListUnauditedMachines(facts.evidence, facts.GetStep(), facts.GetState());
+  };
+  using Machines = std::set<MachineId>;
+  EXPECT_EQ(list_machines([](Facts&) {}), Machines());
+  EXPECT_EQ(list_machines([](Facts& facts) { facts.evidence.machines["b"] = 7; }), Machines{7});
+  EXPECT_EQ(list_machines([](Facts& facts) { facts.GetState().authors.erase("a"); }), Machines{8});
+  // Both have applied the total, but only b has computed its own part of it.
+  EXPECT_EQ(list_machines([](Facts& facts) { facts.GetStep().results[kSampleOfB].erase("a"); }),
+            Machines{8});
+  EXPECT_EQ(list_machines([](Facts& facts) { facts.GetStep().results.erase(kSampleOfB); }),
+            (Machines{7, 8}));
+  EXPECT_EQ(list_machines([](Facts& facts) {
+              facts.GetStep().validation_results[Microbatch(0)] = {{"a", kResult}};
+            }),
+            Machines{7});
+}
+
 TEST(CommitRuleTest, CommitsOnlyAgreeingReceiptsOfAllStages) {
   const auto definition = CreateMinimalRun(2, "", {}).definition;
   const StageReceipt first{{.stage = Stage(0), .step = Step(1), .digest = kStateDigest}, {}, true};

@@ -140,6 +140,7 @@ void SafetyChecker::OnDiskChanged(Machine& machine) {
                     contents.log_end, log_end);
   }
   contents.log_end = log_end;
+  highest_log_ends_[&machine] = std::max(highest_log_ends_[&machine], log_end);
   std::erase_if(contents.checkpoints, [&](const auto& entry) {
     const auto& [path, info] = entry;
     if (machine.disk.FindDurableContent(path) != nullptr) return false;
@@ -183,9 +184,19 @@ Step SafetyChecker::FindCheckpointStep(Step step) const {
   return step;
 }
 
+// A log lacks the interval that is being committed, and may lack two whose appends are pending. A
+// state may be saved two steps before its predecessors are agreed.
+std::set<const Machine*> SafetyChecker::ListResumableHolders(Step step, int stage) {
+  std::set<const Machine*> holders = holders_[oracle_.GetCommit(step).state_digests[stage]];
+  std::erase_if(holders, [&](const Machine* holder) {
+    return step - highest_log_ends_[holder] > 3 * retention_.commit_every + 2;
+  });
+  return holders;
+}
+
 std::set<std::string> SafetyChecker::ListHolderSites(Step step, int stage) {
   std::set<std::string> sites;
-  for (const Machine* holder : holders_[oracle_.GetCommit(step).state_digests[stage]]) {
+  for (const Machine* holder : ListResumableHolders(step, stage)) {
     sites.insert(holder->worker.site);
   }
   return sites;
@@ -211,8 +222,7 @@ void SafetyChecker::OnFinished(const Machine& machine) {
 void SafetyChecker::CheckCopies(const Machine& committer, Step step) {
   const std::vector<Machine*> peers = list_settled_peers_(committer);
   for (int stage = 0; stage < oracle_.definition->GetStageCount(); ++stage) {
-    const std::set<const Machine*>& holders =
-        holders_[oracle_.GetCommit(step).state_digests[stage]];
+    const std::set<const Machine*> holders = ListResumableHolders(step, stage);
     if (holders.size() < std::clamp<size_t>(peers.size(), 1, 2)) {
       throw Violation("{} committed step {} with stage {} on {} disks, among {} settled workers",
                       committer.worker.name, step, stage, holders.size(), peers.size());

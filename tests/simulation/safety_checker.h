@@ -65,6 +65,8 @@ class SafetyChecker {
   bool IsCommittedState(const StateInfo& info) const;
   // Returns the first checkpoint step from `step` on.
   Step FindCheckpointStep(Step step) const;
+  // The machines that have saved the state, and whose log has been close enough to resume from it.
+  std::set<const Machine*> ListResumableHolders(Step step, int stage);
   std::set<std::string> ListHolderSites(Step step, int stage);
   void CheckCopies(const Machine& committer, Step step);
   bool IsCausedByFaultyWorker(const std::string& message) const;
@@ -81,6 +83,7 @@ class SafetyChecker {
   std::set<Step> damaged_record_steps_;  // In the middle of any log.
   // Includes machines whose copy a fault has destroyed since.
   std::map<Digest, std::set<const Machine*>> holders_;
+  std::map<const Machine*, Step> highest_log_ends_;  // Likewise.
   std::map<Digest, Time> first_save_times_;
   std::map<Digest, std::map<const Machine*, Time>> update_times_;  // By their current process.
   std::vector<Time> commit_times_;

@@ -7,6 +7,7 @@
 
 #include "protocol/commit/provenance.h"
 #include "protocol/context.h"
+#include "protocol/storage/unaudited_step_log.h"
 
 namespace farpipe {
 namespace {
@@ -158,6 +159,22 @@ TotalAudit AuditProvenance(const StepEvidence& step, const SumProvenance& total,
              : TotalAudit::kIncomplete;
 }
 
+std::set<WorkerName> ListUnauditedContributors(const StageEvidence& evidence,
+                                               const StepEvidence& step,
+                                               const SumProvenance& total) {
+  std::set<WorkerName> workers;
+  for (const Microbatch sample : total.samples) {
+    const ResultsByWorker* results = FindOrNull(step.results, sample);
+    if (results == nullptr) {
+      // A step without an audit does not wait for the report that names the contributor.
+      for (const ReplicaEvidence& replica : evidence.replicas) workers.insert(replica.name);
+    } else if (!evidence.SpansMachines(*results)) {
+      InsertKeys(*results, workers);
+    }
+  }
+  return workers;
+}
+
 }  // namespace
 
 bool AreUnanimous(const ResultsByWorker& results) { return FindDissent(results) == results.end(); }
@@ -179,6 +196,26 @@ bool IsValidationConfirmed(const StepEvidence& step, int group_count, const Audi
   return std::ranges::count_if(step.validation_results, [&](const auto& entry) {
            return quorum.IsMetBy(entry.second) && AreUnanimous(entry.second);
          }) == group_count;
+}
+
+std::set<MachineId> ListUnauditedMachines(const StageEvidence& evidence, const StepEvidence& step,
+                                          const StateEvidence& state) {
+  std::set<WorkerName> workers;
+  // The authors had equal totals, so one that is audited confirms them all.
+  for (const auto& [author, inputs] : state.authors) {
+    workers = ListUnauditedContributors(evidence, step, inputs.total);
+    if (workers.empty()) break;
+  }
+  if (!evidence.SpansMachines(state.authors)) InsertKeys(state.authors, workers);
+  for (const auto& [group, results] : step.validation_results) {
+    if (!evidence.SpansMachines(results)) InsertKeys(results, workers);
+  }
+  std::set<MachineId> machines;
+  for (const WorkerName& worker : workers) {
+    const MachineId* machine_id = FindOrNull(evidence.machines, worker);
+    machines.insert(GetMachineKey(worker, machine_id != nullptr ? *machine_id : kUnsharedMachine));
+  }
+  return machines;
 }
 
 std::optional<Dispute> FindFirstDispute(const StageEvidence& evidence) {

@@ -40,6 +40,11 @@ TotalAudit AuditTotal(const StepEvidence& step, const StateEvidence& state,
 // Whether each of `group_count` groups has unanimous results that meet `quorum`.
 bool IsValidationConfirmed(const StepEvidence& step, int group_count, const AuditQuorum& quorum);
 
+// Returns the results of GetMachineKey for the workers whose part of `state`, or of the step's
+// validation, no second machine has reproduced.
+std::set<MachineId> ListUnauditedMachines(const StageEvidence& evidence, const StepEvidence& step,
+                                          const StateEvidence& state);
+
 // Returns the earliest step with two different results for a microbatch, or two different states.
 std::optional<Dispute> FindFirstDispute(const StageEvidence& evidence);
 

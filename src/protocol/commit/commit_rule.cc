@@ -194,6 +194,10 @@ std::optional<CommitProposal> DecideCommit(const RunDefinition& definition,
   const auto is_durable = [](const StageReceipt* receipt) { return receipt->is_durable; };
   CommitProposal proposal{AssembleCommitRecord(parent, states, validation_loss),
                           std::all_of(receipts.begin(), receipts.end(), is_durable)};
+  for (const StageReceipt* receipt : receipts) {
+    proposal.unaudited_machines.insert(receipt->unaudited_machines.begin(),
+                                       receipt->unaudited_machines.end());
+  }
   if (!MatchesReceipts(proposal.record, parent, receipts,
                        definition.training.validation_microbatches)) {
     throw ArithmeticError("this worker assembled a record of step {} that contradicts its receipts",

@@ -31,7 +31,8 @@ struct ReplicaEvidence {
 struct StateEvidence {
   StateInfo info;
   std::map<WorkerName, UpdateInputs> authors;  // The workers that computed it in this epoch.
-  WorkerSites disk_holders;                    // The reachable workers that have fsynced it.
+  // The reachable workers that have fsynced it, and could resume from it.
+  WorkerSites disk_holders;
 };
 
 struct StepEvidence {

@@ -1,6 +1,7 @@
 #include "protocol/commit/invalidation_log.h"
 
 #include "base/serialize.h"
+#include "protocol/storage/unaudited_step_log.h"
 
 namespace farpipe {
 namespace {
@@ -8,17 +9,13 @@ namespace {
 constexpr int kMaxDoublingCount = 3;
 // Bounds the lost work if a faulty worker is restarted with an empty directory again and again.
 constexpr int kMaxReadmissionCount = 2;
-// The last Suspicion::version, which no audit ends.
-constexpr uint32_t kExcludedVersion = UINT32_MAX;
-
-// A rollback may have abandoned the step of an earlier run.
-std::optional<RunStep> MergeUnauditedSteps(const std::optional<RunStep>& left,
-                                           const std::optional<RunStep>& right) {
-  return left && right && left->run_index == right->run_index ? std::min(left, right)
-                                                              : std::max(left, right);
-}
 
 }  // namespace
+
+std::set<MachineId> ListMachineKeys(const WorkerName& worker, const Suspicion& suspicion) {
+  return suspicion.machine_ids.empty() ? std::set{GetMachineKey(worker, kUnsharedMachine)}
+                                       : suspicion.machine_ids;
+}
 
 void InvalidationLog::Merge(const std::set<Invalidation>& invalidations) {
   for (const Invalidation& invalidation : invalidations) {
@@ -38,7 +35,9 @@ void InvalidationLog::Merge(const std::set<Invalidation>& invalidations) {
 
 void InvalidationLog::ExcludeWorker(const WorkerName& worker) {
   const Invalidation next = AssignNextIndex({worker});
-  if (next.index % 2 == 0) Merge({next});
+  if (next.index % 2 != 0) return;
+  unrecorded_exclusions_.insert(worker);
+  Merge({next});
 }
 
 void InvalidationLog::ReadmitWorker(const WorkerName& worker) {
@@ -58,8 +57,8 @@ void InvalidationLog::MergeSuspicions(const Suspicions& suspicions) {
       merged.opponents.insert(known.opponents.begin(), known.opponents.end());
       merged.stages.insert(known.stages.begin(), known.stages.end());
       merged.machine_ids.insert(known.machine_ids.begin(), known.machine_ids.end());
-      merged.first_unaudited_step =
-          MergeUnauditedSteps(suspicion.first_unaudited_step, known.first_unaudited_step);
+      merged.exclusion_run_index =
+          std::max(suspicion.exclusion_run_index, known.exclusion_run_index);
     }
     context_.has_completion |= std::exchange(known, merged) != merged;
   }
@@ -84,46 +83,17 @@ void InvalidationLog::AddSuspects(const std::set<WorkerName>& workers, Stage sta
   }
 }
 
-void InvalidationLog::RecordExcludedWorker(const WorkerInfo& worker, Step committed_step,
-                                           std::vector<const WorkerInfo*> known_workers) {
-  Suspicion suspicion{.version = kExcludedVersion};
+void InvalidationLog::RecordExcludedWorker(const WorkerInfo& worker) {
   // A later record of that name may be that of a replacement on a healthy machine.
   const Suspicion* known = FindOrNull(suspicions_, worker.name);
-  if (worker.machine_id != kUnsharedMachine &&
-      (known == nullptr || known->version != kExcludedVersion)) {
-    suspicion.machine_ids = {worker.machine_id};
+  if (unrecorded_exclusions_.erase(worker.name) == 0 && known != nullptr &&
+      known->version == kExcludedVersion) {
+    return;
   }
-  // Only a stage's leader records the step, and it may have been lost since.
-  std::optional<RunStep>& first = suspicion.first_unaudited_step;
-  known_workers.push_back(&worker);
-  for (const WorkerInfo* other : known_workers) {
-    const std::optional<RunStep>& step = other->first_unaudited_step;
-    if (step && step->step <= committed_step && AreOnOneMachine(*other, worker) &&
-        (!first || *step < *first)) {
-      first = step;
-    }
-  }
+  Suspicion suspicion{.version = kExcludedVersion,
+                      .exclusion_run_index = GetCurrentRunIndex(context_.options.history)};
+  if (worker.machine_id != kUnsharedMachine) suspicion.machine_ids = {worker.machine_id};
   MergeSuspicions({{worker.name, suspicion}});
-}
-
-std::string InvalidationLog::DescribeExclusion(const WorkerName& worker) const {
-  const std::map<WorkerName, std::string> descriptions = DescribeUnauditedExclusions();
-  const std::string* description = FindOrNull(descriptions, worker);
-  return description != nullptr ? *description : "its results were wrong";
-}
-
-std::map<WorkerName, std::string> InvalidationLog::DescribeUnauditedExclusions() const {
-  std::map<WorkerName, std::string> descriptions;
-  for (const auto& [worker, suspicion] : suspicions_) {
-    const std::optional<RunStep>& first = suspicion.first_unaudited_step;
-    if (!first || !IsInLine(context_.options.history, first->run_index, first->step)) continue;
-    descriptions[worker] = fmt::format(
-        "its results were wrong, and commits from step {} on include steps that it computed "
-        "without "
-        "an audit; roll back with `farpipe fork --fork-at` to a retained step before that",
-        first->step);
-  }
-  return descriptions;
 }
 
 std::map<WorkerName, Step> InvalidationLog::ListSuspects(Stage stage,

@@ -10,6 +10,11 @@ namespace farpipe {
 
 // The run fails at this dispute of one step.
 inline constexpr int kMaxDisputeCount = 6;
+// The last Suspicion::version, which no audit ends.
+inline constexpr uint32_t kExcludedVersion = UINT32_MAX;
+
+// Returns the results of GetMachineKey for the machines on which `worker` became a suspect.
+std::set<MachineId> ListMachineKeys(const WorkerName& worker, const Suspicion& suspicion);
 
 // What audits have found, which is the same on all workers that reach each other: the set of
 // invalidations, which only grows and whose digest is the epoch, and the suspicions.
@@ -36,17 +41,12 @@ class InvalidationLog {
   // `worker` has passed an audit in `stage`. A fault may affect only some computations, so it
   // remains a suspect in the other stages of its disputes.
   void ClearSuspect(const WorkerName& worker, Stage stage);
-  // Keeps the machine of an excluded worker under suspicion, and records the first unaudited commit
-  // of any of its workers.
-  void RecordExcludedWorker(const WorkerInfo& worker, Step committed_step,
-                            std::vector<const WorkerInfo*> known_workers = {});
+  // Keeps the machine of an excluded worker under suspicion.
+  void RecordExcludedWorker(const WorkerInfo& worker);
 
   const std::set<Invalidation>& List() const { return invalidations_; }
   const Suspicions& suspicions() const { return suspicions_; }
   std::set<WorkerName> ListExcluded() const;
-  std::string DescribeExclusion(const WorkerName& worker) const;
-  // The same for each name that was excluded after unaudited commits that are still in the line.
-  std::map<WorkerName, std::string> DescribeUnauditedExclusions() const;
   // With Suspicion::step. An exclusion explains the disputes of the excluded worker and of its
   // opponents. It shows neither that they are healthy, nor that its machine's other workers are.
   std::map<WorkerName, Step> ListSuspects(Stage stage, bool includes_explained = false) const;
@@ -58,6 +58,7 @@ class InvalidationLog {
   Context& context_;
   std::set<Invalidation> invalidations_;
   Suspicions suspicions_;
+  std::set<WorkerName> unrecorded_exclusions_;  // This worker has decided them.
 };
 
 }  // namespace farpipe

@@ -51,10 +51,6 @@ void StageCommitter::DropAgreedSteps() {
         FindOrNull(step_evidence.states, ledger_.FindStateDigest(step, stage_).value_or(Digest()));
     if (state == nullptr || audited_states_.contains(step)) continue;
     if (state->authors.size() >= 2) audited_states_[step] = ReduceToTwoAuthors(evidence_, *state);
-    if (!step_evidence.committed_digest && !context_.first_unaudited_step &&
-        state->authors.contains(context_.GetName()) && !evidence_.SpansMachines(state->authors)) {
-      context_.first_unaudited_step = RunStep{context_.run_index, step};
-    }
   }
   audited_states_.erase(audited_states_.begin(),
                         audited_states_.upper_bound(agreed_step - kAuditedStateCount));
@@ -73,7 +69,9 @@ void StageCommitter::CollectStates() {
     if (inventory.stage != stage_ || inventory.epoch != context_.epoch) return;
     for (const auto& [info, epoch] : inventory.checkpoints) {
       if (info.stage == stage_ && info.step > ledger_.GetAgreedStep() && epoch == context_.epoch) {
-        get_state(info).disk_holders[worker.name] = worker.site;
+        StateEvidence& state = get_state(info);
+        if (ContainsValue(inventory.unresumable_steps, info.step)) continue;
+        state.disk_holders[worker.name] = worker.site;
       }
     }
     for (const auto& [info, inputs] : inventory.states) {
@@ -271,7 +269,12 @@ std::map<Step, StageReceipt> StageCommitter::IssueReceipts() const {
   const Step agreed_step = ledger_.GetAgreedStep();
   for (Step step = agreed_step + 1; step <= agreed_step + kMaxUncommittedSteps; ++step) {
     ReceiptDecision decision = DecideStep(step);
-    if (auto* receipt = std::get_if<StageReceipt>(&decision)) receipts[step] = std::move(*receipt);
+    auto* receipt = std::get_if<StageReceipt>(&decision);
+    if (receipt == nullptr) continue;
+    const StepEvidence& step_evidence = evidence_.steps.at(step);
+    receipt->unaudited_machines = ListUnauditedMachines(
+        evidence_, step_evidence, step_evidence.states.at(receipt->info.digest));
+    receipts[step] = std::move(*receipt);
   }
   return receipts;
 }

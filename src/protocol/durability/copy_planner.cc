@@ -77,7 +77,7 @@ void CopyPlanner::UpdateTargetConditions(const StageView& view) {
 
 bool CopyPlanner::IsUnreliable(const WorkerInfo& worker) const {
   const Restarts* restarts = FindOrNull(restarts_, worker.name);
-  return worker.has_slow_network ||
+  return worker.has_slow_network || worker.is_fetching_log ||
          (restarts != nullptr && restarts->count >= kMinCrashLoopRestartCount);
 }
 
@@ -188,7 +188,7 @@ bool CopyPlanner::HasSingleCopy(const StageView& view) const {
   const auto first = view.states.find(view.committed_step);
   return view.committed_step > Step(0) && first != view.states.end() &&
          std::none_of(first, view.states.end(), [&](const auto& entry) {
-           return IsOnEnoughMachines(entry.second.disk_holders, membership_.ListReachable());
+           return IsOnEnoughMachines(entry.second.resumable_holders, membership_.ListReachable());
          });
 }
 
@@ -242,7 +242,7 @@ std::vector<Step> CopyPlanner::ListUnmirroredSteps(const StageView& view) const 
       is_safe = IsMirrored(state.confirmed_holders, known);
     } else if (step == view.committed_step && !context_.IsPermanent(step)) {
       // Its holders log the commit a moment after the leader learns of it.
-      is_safe = IsOnEnoughMachines(state.disk_holders, known);
+      is_safe = IsOnEnoughMachines(state.resumable_holders, known);
     } else if (context_.IsPermanent(step) ||
                context_.retention.IsRetainedSnapshot(step, view.committed_step)) {
       is_safe = IsOnEnoughMachines(state.confirmed_holders, known);

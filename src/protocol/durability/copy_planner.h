@@ -66,7 +66,8 @@ class CopyPlanner {
   // Returns the holders and the replicas that are about to save the state.
   static Holders ListExpectedHolders(const StageView& view, const StateView& state);
   void UpdateTargetConditions(const StageView& view);
-  // Whether a copy to `worker` may never complete: its network is slow, or it keeps restarting.
+  // Whether a copy to `worker` may not count for long: its network is slow, it lacks the commit
+  // log, or it keeps restarting.
   bool IsUnreliable(const WorkerInfo& worker) const;
   // The workers that have no space for a further copy of `step`.
   Holders ListWorkersWithoutSpace(const StageView& view, Step step) const;

@@ -33,9 +33,7 @@ LinkState::LinkState(Context& context, Membership& membership, Router& router)
                   .train_token_count =
                       context.options.dataset ? context.options.dataset->train_token_count() : 0,
                   .is_paused = context.options.is_paused} {
-  if (!context.options.machine.empty()) {
-    own_record_.machine_id = ComputeDigest(AsBytes(context.options.machine)).low;
-  }
+  own_record_.machine_id = context.GetMachineId();
   PublishOwnRecord();
   membership_.Recompute(excluded_, context.now);
 }
@@ -131,7 +129,6 @@ void LinkState::SetOwnCondition(bool ready, const std::string& disk_error) {
       own_record_.job_failure == context_.job_failure &&
       own_record_.has_data == (dataset != nullptr) &&
       own_record_.data_error == context_.data_error &&
-      own_record_.first_unaudited_step == context_.first_unaudited_step &&
       own_record_.lacks_initial_weights == context_.lacks_initial_weights &&
       std::equal(stages.begin(), stages.end(), own_record_.hosted_stages.begin(),
                  own_record_.hosted_stages.end())) {
@@ -147,7 +144,6 @@ void LinkState::SetOwnCondition(bool ready, const std::string& disk_error) {
   own_record_.is_crash_looping = context_.IsCrashLooping();
   own_record_.job_failure = context_.job_failure;
   own_record_.data_error = context_.data_error;
-  own_record_.first_unaudited_step = context_.first_unaudited_step;
   own_record_.lacks_initial_weights = context_.lacks_initial_weights;
   own_record_.has_data = dataset != nullptr;
   own_record_.train_token_count = dataset ? dataset->train_token_count() : 0;

@@ -68,7 +68,8 @@ class Overlay {
   // Publishes the membership digest and these values to all neighbours.
   void PublishGossip(Step agreed_step, const std::set<Invalidation>& invalidations,
                      const Suspicions& suspicions = {},
-                     const std::optional<EndRecord>& end_record = {});
+                     const std::optional<EndRecord>& end_record = {},
+                     const std::set<std::string>& absent_sites = {});
   // Call it after all that may send. Returns the time at which it has more to do.
   Time FlushBundles() { return router_.FlushBundles(); }
   // Serves the links first, because this worker's own chunks return credit by loopback.

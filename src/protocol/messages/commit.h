@@ -32,9 +32,11 @@ struct Suspicion {
   Step step;             // Only an audit of this step or a later one clears the worker.
   std::set<WorkerName> opponents;  // Those with whom it disagreed, as far as they are known.
   std::set<Stage> stages;          // Of its disputes; it is a suspect in each until an audit there.
-  std::set<MachineId> machine_ids;              // Where it ran. It applies to every worker there.
-  std::optional<RunStep> first_unaudited_step;  // Of an excluded worker. See WorkerInfo.
-  FARPIPE_MESSAGE(Suspicion, version, step, opponents, stages, machine_ids, first_unaudited_step)
+  std::set<MachineId> machine_ids;               // Where it ran. It applies to every worker there.
+  std::optional<RunStep> legacy_unaudited_step;  // Only in the metadata of releases before 0.4.0.
+  int exclusion_run_index = 0;                   // The run in which it was last excluded.
+  FARPIPE_MESSAGE(Suspicion, version, step, opponents, stages, machine_ids, legacy_unaudited_step,
+                  exclusion_run_index)
   bool AppliesTo(Stage stage) const { return version % 2 == 1 || stages.contains(stage); }
 };
 using Suspicions = std::map<WorkerName, Suspicion>;
@@ -49,8 +51,9 @@ struct EndRecord {
   bool has_late_worker = false;     // A worker without a marker has met one with a marker.
   std::set<Step> unmirrored_steps;  // The exceptions: see CopyPlanner::ListUncopyableSteps.
   PinSet checked_pins;  // The pins that all leaders knew when they found two final sites.
+  std::set<Step> marker_unmirrored_steps;  // The exceptions that the markers name.
   FARPIPE_MESSAGE(EndRecord, final_sites, unmirrored_steps, marker_sites, are_markers_void,
-                  is_verifying, has_late_worker, checked_pins)
+                  is_verifying, has_late_worker, checked_pins, marker_unmirrored_steps)
 };
 
 // Lets a neighbour find out what it has missed.
@@ -60,7 +63,9 @@ struct Gossip {
   std::set<Invalidation> invalidations;
   std::optional<EndRecord> end_record;  // Unset if it would be empty.
   Suspicions suspicions;
-  FARPIPE_MESSAGE(Gossip, membership_digest, agreed_step, invalidations, end_record, suspicions)
+  std::set<std::string> absent_sites;  // See SiteTracker.
+  FARPIPE_MESSAGE(Gossip, membership_digest, agreed_step, invalidations, end_record, suspicions,
+                  absent_sites)
 };
 
 // The record of a step on which all stages agree.
@@ -68,7 +73,8 @@ struct CommitProposal {
   CommitRecord record;
   // Every state is on enough disks, so the record commits this step and all before it.
   bool is_durable = false;
-  FARPIPE_MESSAGE(CommitProposal, record, is_durable)
+  std::set<MachineId> unaudited_machines;  // Those of all receipts.
+  FARPIPE_MESSAGE(CommitProposal, record, is_durable, unaudited_machines)
 };
 
 // Consecutive records of agreed steps.
@@ -77,8 +83,11 @@ struct CommitUpdate {
   Step committed_step;  // The records up to this step are in the commit log of some worker.
   // If not 0, the sender's log lacks the requested records, from this step up to `records`.
   Step first_missing_step;
-  Digest exclusions_digest;  // See Context::exclusions_digest.
-  FARPIPE_MESSAGE(CommitUpdate, records, committed_step, first_missing_step, exclusions_digest)
+  Digest exclusions_digest;        // See Context::exclusions_digest.
+  UnauditedSteps unaudited_steps;  // Empty if this session has carried the same value.
+  std::map<MachineId, Step> pending_unaudited_steps;  // The same for uncommitted steps of this run.
+  FARPIPE_MESSAGE(CommitUpdate, records, committed_step, first_missing_step, exclusions_digest,
+                  unaudited_steps, pending_unaudited_steps)
 };
 
 struct CommitRequest {

@@ -43,6 +43,10 @@ struct RunStep {
   bool operator<(const RunStep& other) const { return GetFields() < other.GetFields(); }
 };
 
+// By machine and run index: the first committed step that includes a result of that machine which
+// no other machine has confirmed. The keys are results of GetMachineKey.
+using UnauditedSteps = std::map<MachineId, std::map<int, Step>>;
+
 // WorkerInfo::disk_error of a paused worker whose disk works. No commit waits for such a disk.
 inline constexpr std::string_view kPausedDiskError = "it is paused";
 
@@ -65,9 +69,8 @@ struct WorkerInfo {
   std::map<Stage, std::string> boundary_creep;  // See Host::DescribeBoundaryCreep.
   int64_t train_token_count = 0;                // Of its data; 0 without data.
   MachineId machine_id = kUnsharedMachine;
-  std::optional<RunStep> first_unaudited_step;  // The first that was agreed on its results alone.
-  bool has_slow_network = false;                // See NetworkProber.
-  bool has_slow_cpu = false;                    // See Context::has_slow_cpu.
+  bool has_slow_network = false;  // See NetworkProber.
+  bool has_slow_cpu = false;      // See Context::has_slow_cpu.
   std::optional<JobFailure> job_failure;
   std::string data_error;              // See Context::data_error.
   bool lacks_initial_weights = false;  // See Context::lacks_initial_weights.
@@ -78,9 +81,8 @@ struct WorkerInfo {
   FARPIPE_MESSAGE(WorkerInfo, is_paused, name, sequence, incarnation, stage, site, address,
                   has_home_stage, hosted_stages, max_stage_count, ready, disk_error, has_data,
                   link_throughputs, relative_speed, boundary_creep, train_token_count, machine_id,
-                  first_unaudited_step, has_slow_network, has_slow_cpu, job_failure,
-                  is_fetching_log, data_error, lacks_initial_weights, shared_files,
-                  is_crash_looping)
+                  has_slow_network, has_slow_cpu, job_failure, is_fetching_log, data_error,
+                  lacks_initial_weights, shared_files, is_crash_looping)
 
   // Such a worker gets a role only if no other can take them.
   bool IsSlow() const { return has_slow_network || has_slow_cpu || is_crash_looping; }

@@ -59,9 +59,12 @@ struct Inventory {
   // Its snapshots and pins that it has not verified, or whose commits it has not logged.
   std::vector<Step> unconfirmed_steps;
   bool lacks_snapshot_space = false;  // See NodeOptions::max_stored_stage_count.
+  // Those of `checkpoints` that count as no copy. See Ledger::ListUnresumableSteps.
+  std::vector<Step> unresumable_steps;
   FARPIPE_MESSAGE(Inventory, stage, epoch, agreed_step, checkpoints, states, totals,
                   blocked_tree_steps, incoming_states, is_overloaded, has_slow_copy,
-                  solo_agreed_step, highest_held_step, unconfirmed_steps, lacks_snapshot_space)
+                  solo_agreed_step, highest_held_step, unconfirmed_steps, lacks_snapshot_space,
+                  unresumable_steps)
 
   // Returns its newest state in memory, if its states begin at or before `base_step`.
   std::optional<Step> GetUsableStep(Step base_step) const {

@@ -10,6 +10,7 @@
 
 #include "base/microbatch_set.h"
 #include "protocol/host.h"
+#include "protocol/messages/membership.h"
 #include "protocol/messages/message_fields.h"
 #include "protocol/messages/reports.h"
 #include "stage/state_info.h"
@@ -32,8 +33,10 @@ struct StageReceipt {
   Digest parent_feedback_digest;
   Digest validation_states_digest;              // The sum of ValidationLoss::states_digest.
   std::optional<TaskResult> validation_result;  // The sum of StepProgress::validation_results.
+  std::set<MachineId> unaudited_machines;       // See ListUnauditedMachines.
   FARPIPE_MESSAGE(StageReceipt, info, validation_loss_sum, is_durable, feedback_digest,
-                  parent_feedback_digest, validation_states_digest, validation_result)
+                  parent_feedback_digest, validation_states_digest, validation_result,
+                  unaudited_machines)
 };
 
 // Goes to the leaders of the neighbouring stages, and of the first stage.
@@ -54,16 +57,19 @@ struct StageSummary {
   uint64_t mirror_checksum = 0;
   std::set<Step> copied_steps;        // The snapshots of which no further copy can be made.
   std::set<std::string> final_sites;  // See CopyPlanner::ListFinalSites.
+  // With two `final_sites`: see CopyPlanner::ListUncopyableSteps.
+  std::set<Step> unmirrored_steps;
+  std::set<Step> missing_steps;  // Those of them that are not pinned, and that no report lists.
   FARPIPE_MESSAGE(StageSummary, stage, epoch, agreed_step, replaying, available_steps,
                   mirrored_steps, mirroring_step, receipts, forward_placements, backward_placements,
-                  mirror_checksum, copied_steps, final_sites)
+                  mirror_checksum, copied_steps, final_sites, unmirrored_steps, missing_steps)
 };
 
 // What the first stage's leader has collected from every stage's, so that the messages between
 // leaders grow with the stages and not with their square.
 struct RunSummary {
-  // The steps that all summaries list, and the latest agreed and mirroring steps. Its epoch is
-  // that of the sender. Unset while some stage's summary is missing.
+  // The steps that all summaries list, the unmirrored steps of any, and the latest agreed and
+  // mirroring steps. Its epoch is that of the sender. Unset while some stage's summary is missing.
   std::optional<StageSummary> common;
   std::set<Stage> replaying_stages;
   std::vector<StageReceipt> receipts;  // Every stage's for the sender's next commit, or none.

@@ -51,6 +51,7 @@ void LeaderReporter::PublishReports() {
         refused_stages.contains(stage) && !context_.hosted_stages.contains(stage);
     // What a hung disk holds cannot be read, and must not keep the others from replaying it.
     if (!disk_.IsHung()) inventory.checkpoints = checkpoint_manager_.ListValid(stage);
+    inventory.unresumable_steps = ledger_.ListUnresumableSteps(inventory.checkpoints);
     if (const Replica* replica = FindOrNull(replicas_.replicas(), stage)) {
       inventory.agreed_step = ledger_.GetAgreedStep();
       inventory.highest_held_step = replica->highest_held_step();

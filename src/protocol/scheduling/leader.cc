@@ -67,6 +67,14 @@ StageSummary Leader::SummarizeStates(const StageView& view) const {
     }
   }
   summary.final_sites = copy_planner_.ListFinalSites(view);
+  if (summary.final_sites.size() > 1) {
+    summary.unmirrored_steps = copy_planner_.ListUncopyableSteps(view);
+    for (const Step step : summary.unmirrored_steps) {
+      if (!view.states.contains(step) && !context_.pins.Contains(step)) {
+        summary.missing_steps.insert(step);
+      }
+    }
+  }
   if (!summary.copied_steps.empty()) summary.mirror_checksum = context_.GetMirrorChecksum();
   return summary;
 }
@@ -226,10 +234,10 @@ void Leader::RunLeaderRound(const std::set<WorkerName>& status_requesters) {
   if (!HasCurrentReports(view)) return;
   StageSummary summary = SummarizeStates(view);
   run_.Update(summary, FindReportedUnavailability(view));
-  if (summary.final_sites.size() > 1)
-    context_.unmirrored_steps.merge(copy_planner_.ListUncopyableSteps(view));
   MergeSiteRecord(run_.final_sites(), context_.options.site, context_.final_sites);
   if (run_.final_sites().size() > 1) {
+    context_.unmirrored_steps.insert(run_.unmirrored_steps().begin(),
+                                     run_.unmirrored_steps().end());
     for (const Pin& pin : ListActivePins(context_.pins.entries()))
       context_.checked_pins.insert(pin);
   }

@@ -14,7 +14,8 @@ void AddSummary(const StageSummary& summary, RunSummary& run) {
                   .mirrored_steps = summary.mirrored_steps,
                   .mirror_checksum = summary.mirror_checksum,
                   .copied_steps = summary.copied_steps,
-                  .final_sites = summary.final_sites};
+                  .final_sites = summary.final_sites,
+                  .missing_steps = summary.missing_steps};
   }
   StageSummary& common = *run.common;
   std::erase_if(common.available_steps,
@@ -28,6 +29,9 @@ void AddSummary(const StageSummary& summary, RunSummary& run) {
   std::erase_if(common.final_sites, [&](const std::string& site) {
     return !has_same_members || !summary.final_sites.contains(site);
   });
+  common.unmirrored_steps.insert(summary.unmirrored_steps.begin(), summary.unmirrored_steps.end());
+  std::erase_if(common.missing_steps,
+                [&](Step step) { return !summary.missing_steps.contains(step); });
   common.agreed_step = std::max(common.agreed_step, summary.agreed_step);
   common.mirroring_step = std::max(common.mirroring_step, summary.mirroring_step);
   if (summary.replaying) run.replaying_stages.insert(summary.stage);
@@ -93,6 +97,11 @@ void RunTracker::Update(const StageSummary& own_summary, Duration reported_unava
   const size_t site_count = run.common->final_sites.size();
   if (site_count > 1 || (site_count == 1 && !SpansSites(membership_.ListReachable()))) {
     final_sites_ = run.common->final_sites;
+    unmirrored_steps_ = run.common->unmirrored_steps;
+    // No disk has any stage of such a step: it expired before a rollback, or was never saved.
+    if (!context_.has_unavailable_worker) {
+      for (const Step step : run.common->missing_steps) unmirrored_steps_.erase(step);
+    }
   }
   limits_ = ComputeRetentionLimits(context_.retention, *run.common, agreed_step, limits_);
   const Step common_step = limits_.common_step;

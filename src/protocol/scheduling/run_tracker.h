@@ -35,6 +35,8 @@ class RunTracker {
   const RetentionLimits& GetRetentionLimits() const { return limits_; }
   // See EndRecord::final_sites.
   const std::set<std::string>& final_sites() const { return final_sites_; }
+  // The exceptions of all stages, which are as recent as `final_sites`.
+  const std::set<Step>& unmirrored_steps() const { return unmirrored_steps_; }
 
   // Returns each stage's receipt for the next commit or null, or none while a stage is unknown.
   std::vector<const StageReceipt*> ListNextReceipts(const StageSummary& own_summary) const;
@@ -58,6 +60,7 @@ class RunTracker {
   std::optional<int> required_run_index_;
   RetentionLimits limits_;
   std::set<std::string> final_sites_;
+  std::set<Step> unmirrored_steps_;
   Step last_agreed_step_;
   UnavailabilityTimer unavailability_;
 };

@@ -24,6 +24,12 @@ WorkerStatus DescribeReplica(const StageView& view, const ReplicaView& replica,
     status.assigned_microbatches = progress->assigned.size();
     status.finished_microbatches = progress->summed.size();
   }
+  const auto is_old = [&](Step unresumable_step) { return unresumable_step < view.committed_step; };
+  if (worker_info.is_fetching_log ||
+      std::ranges::any_of(replica.inventory->unresumable_steps, is_old)) {
+    status.state = "catching_up";
+    return status;
+  }
   if (view.IsCurrent(replica, step)) {
     const StepProgress* progress = replica.FindProgress(step);
     const bool has_other_work =
@@ -101,7 +107,7 @@ StatusReply DescribeStage(const Context& context, const StageView& view,
                     view.base_step < view.agreed_step};
   for (const auto& [step, state] : view.states) {
     if (step <= view.newest_state_step) reply.stage.metrics = state.info.metrics;
-    for (const WorkerInfo* holder : state.disk_holders) {
+    for (const WorkerInfo* holder : state.resumable_holders) {
       reply.stage.checkpoint_holders[step].push_back(holder->name);
     }
   }

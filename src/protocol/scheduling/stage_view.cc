@@ -87,6 +87,8 @@ void StageView::CollectStates(const Context& context, const Ledger& ledger,
       if (entry.info.stage == stage && ledger.IsValid(entry.info, entry.epoch)) {
         StateView& state = get_variant(entry.info);
         state.disk_holders.push_back(&holder);
+        if (ContainsValue(inventory.unresumable_steps, entry.info.step)) continue;
+        state.resumable_holders.push_back(&holder);
         if (can_export && !ContainsValue(inventory.unconfirmed_steps, entry.info.step)) {
           state.confirmed_holders.push_back(&holder);
         }

@@ -26,6 +26,8 @@ struct ReplicaView {
 struct StateView {
   StateInfo info;
   std::vector<const WorkerInfo*> disk_holders;
+  // Those of `disk_holders` that count as copies. See Inventory::unresumable_steps.
+  std::vector<const WorkerInfo*> resumable_holders;
   std::vector<const WorkerInfo*> memory_holders;
   // Those of `disk_holders` from which `export` would succeed: the disk works, and has the verified
   // state, its commit and the tokenizer.

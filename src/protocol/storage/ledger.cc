@@ -6,6 +6,9 @@ namespace farpipe {
 namespace {
 
 constexpr size_t kMaxRecordsPerUpdate = 256;
+// A short log is fetched one batch at a time, so that no burst delays a joiner's other messages.
+constexpr int64_t kSerialBatchCount = 8;
+constexpr int64_t kMaxWindowBatchCount = 16;
 constexpr int kMaxAnnouncedRecords = 4;
 constexpr Duration kRequestInterval = milliseconds(200);
 
@@ -44,6 +47,28 @@ std::vector<CommitRecord> Ledger::ListCommittedAfter(Step step) const {
 bool Ledger::IsValid(const StateInfo& info, Digest epoch) const {
   if (info.step > GetAgreedStep()) return epoch == context_.epoch;
   return FindStateDigest(info.step, info.stage).value_or(info.digest) == info.digest;
+}
+
+// The record of a state reaches a log only after the state has been counted, so a log may end at
+// the commit before it. It may end a little earlier if the worker has the state of its last record.
+std::vector<Step> Ledger::ListUnresumableSteps(
+    const std::vector<CheckpointEntry>& checkpoints) const {
+  const auto get_step = [](const CheckpointEntry& entry) { return entry.info.step; };
+  const bool has_logged_state =
+      durable_step_ == Step(0) || std::ranges::count(checkpoints, durable_step_, get_step) > 0;
+  const int64_t unlogged_count = committed_step_ - durable_step_;
+  Step last_step = durable_step_;
+  if (has_logged_state &&
+      unlogged_count <= kMaxUncommittedSteps * context_.retention.commit_every) {
+    last_step = GetAgreedStep() + kMaxUncommittedSteps;
+  } else if (unlogged_count == 0) {
+    last_step = GetAgreedStep() + 1;
+  }
+  std::vector<Step> steps;
+  for (const CheckpointEntry& entry : checkpoints) {
+    if (entry.info.step > last_step) steps.push_back(entry.info.step);
+  }
+  return steps;
 }
 
 Digest Ledger::ComputeLastDigest() const {
@@ -159,18 +184,23 @@ void Ledger::ApplyExclusions() {
   // The first record after a gap comes from a peer's log.
   const size_t min_count = earlier_state_digests_.empty() ? 0 : 1;
   while (GetAgreedStep() > committed_step_ && records_.size() > min_count) records_.pop_back();
+  unaudited_steps_.RetractSteps(GetAgreedStep());
   announced_step_ = std::min(announced_step_, GetAgreedStep());
   proposal_.reset();
 }
 
 void Ledger::OnUpdate(const WorkerName& peer, const CommitUpdate& update) {
   ApplyExclusions();
+  unaudited_steps_.MergeSteps(update.unaudited_steps);
   const Step previous_step = GetAgreedStep();
   // Gossip merges the exclusions, and then has the records requested again.
   if (update.records.empty() || update.exclusions_digest != exclusions_digest_) return;
   if (update.first_missing_step == previous_step + 1) SkipToRecord(update.records.front());
   for (const CommitRecord& record : update.records) {
     if (!Learn(record)) return RequestRecords(peer);
+  }
+  for (const auto& [machine, step] : update.pending_unaudited_steps) {
+    if (step <= GetAgreedStep()) unaudited_steps_.AddPendingStep(machine, step);
   }
   repairer_.OnRecords(update.records);
   PrependRecords(update.records);
@@ -181,12 +211,30 @@ void Ledger::OnUpdate(const WorkerName& peer, const CommitUpdate& update) {
     step = step - 1;
   }
   committed_step_ = std::max(committed_step_, step);
+  unaudited_steps_.CommitSteps(committed_step_);
   if (GetAgreedStep() == previous_step) return;
   is_fetching_ = update.records.size() == GetMaxRecordsPerUpdate();
-  if (is_fetching_) {
-    next_request_time_ = context_.now;
-    RequestRecords(peer);
+  if (is_fetching_ && disk_.IsReady()) return ContinueFetch(peer);
+  if (is_fetching_) deferred_peer_ = peer;
+  if (std::exchange(window_batch_count_, 0) > 1) next_request_time_ = context_.now;
+}
+
+void Ledger::ContinueFetch(const WorkerName& peer) {
+  const auto batch_size = static_cast<int64_t>(GetMaxRecordsPerUpdate());
+  const Step agreed_step = GetAgreedStep();
+  requested_step_ = window_batch_count_ > 0 ? std::max(requested_step_, agreed_step) : agreed_step;
+  window_batch_count_ = ++full_batch_count_ < kSerialBatchCount
+                            ? 1
+                            : std::min(window_batch_count_ + 1, kMaxWindowBatchCount);
+  const Step end_step =
+      std::clamp(peer_step_, agreed_step + 1, agreed_step + window_batch_count_ * batch_size);
+  for (; requested_step_ < end_step; requested_step_ = requested_step_ + batch_size) {
+    overlay_.Send(peer, CommitRequest{requested_step_ + 1});
   }
+  // A repeated request empties the window, so it waits for the replies that are sure to come.
+  next_request_time_ =
+      context_.now +
+      (window_batch_count_ > 1 && peer_step_ > agreed_step ? kRefreshInterval : kRequestInterval);
 }
 
 // The state digests take at most half of a frame.
@@ -223,7 +271,15 @@ void Ledger::RequestRecords(const WorkerName& peer) {
   }
   if (context_.now < next_request_time_) return;
   next_request_time_ = context_.now + kRequestInterval;
+  window_batch_count_ = 0;
   overlay_.Send(peer, CommitRequest{GetAgreedStep() + 1});
+}
+
+void Ledger::SendRecords(const WorkerName& peer, std::vector<CommitRecord> records,
+                         Step first_missing_step) {
+  CommitUpdate update{std::move(records), committed_step_, first_missing_step, exclusions_digest_};
+  unaudited_steps_.FillUpdate(peer, update);
+  overlay_.Send(peer, std::move(update));
 }
 
 void Ledger::OnRequest(const WorkerName& peer, const CommitRequest& request) {
@@ -234,13 +290,10 @@ void Ledger::OnRequest(const WorkerName& peer, const CommitRequest& request) {
   const auto send_archived_records = [this, peer, step, missing_step] {
     if (records_.empty()) return;
     std::vector<CommitRecord> records = ListArchivedRecords(step);
-    if (records.empty()) return;
-    overlay_.Send(
-        peer, CommitUpdate{std::move(records), committed_step_, missing_step, exclusions_digest_});
+    if (!records.empty()) SendRecords(peer, std::move(records), missing_step);
   };
   if (FindRecord(step) != nullptr) {
-    overlay_.Send(peer, CommitUpdate{ListRecordsAfter(step - 1, GetMaxRecordsPerUpdate()),
-                                     committed_step_, missing_step, exclusions_digest_});
+    SendRecords(peer, ListRecordsAfter(step - 1, GetMaxRecordsPerUpdate()), missing_step);
   } else if (disk_.IsOpen() && !disk_.IsHung()) {
     disk_.Submit(
         [this, peer, step, missing_step](Store& store) -> Completion {
@@ -250,8 +303,7 @@ void Ledger::OnRequest(const WorkerName& peer, const CommitRequest& request) {
             if (records.empty() && !records_.empty()) {
               repairer_.DetectGap(step, std::min(records_.front().step, durable_step_));
             }
-            overlay_.Send(peer,
-                          CommitUpdate{records, committed_step_, missing_step, exclusions_digest_});
+            SendRecords(peer, records, missing_step);
           };
         },
         [this, send_archived_records](const std::string& error) {
@@ -270,13 +322,22 @@ void Ledger::Propose(const CommitProposal& proposal) {
   }
 }
 
+void Ledger::AddUnauditedMachines(const CommitProposal& proposal) {
+  for (const MachineId machine : proposal.unaudited_machines) {
+    unaudited_steps_.AddPendingStep(machine, proposal.record.step);
+  }
+}
+
 void Ledger::AppendRecords() {
   std::vector<CommitRecord> records = ListCommittedAfter(durable_step_);
   if (proposal_ && proposal_->record.step == GetAgreedStep() + 1) {
     records = ListRecordsAfter(durable_step_, SIZE_MAX);
     records.push_back(proposal_->record);
+    AddUnauditedMachines(*proposal_);
   }
   if (records.empty()) return;
+  unaudited_steps_.CommitSteps(records.back().step);
+  if (!unaudited_steps_.IsSaved()) return;
   std::erase_if(unlogged_records_, [&](const CommitRecord& record) {
     return record.step <= durable_step_ || record.step >= records.front().step;
   });
@@ -309,14 +370,15 @@ void Ledger::AppendRecords() {
 void Ledger::UpdateLog() {
   ApplyExclusions();
   if (deferred_peer_) RequestRecords(*std::exchange(deferred_peer_, std::nullopt));
-  if (proposal_ && !proposal_->is_durable) Learn(std::exchange(proposal_, std::nullopt)->record);
-  if (announced_step_ < GetAgreedStep()) {
-    const CommitUpdate update{
-        ListRecordsAfter(std::max(announced_step_, GetAgreedStep() - kMaxAnnouncedRecords),
-                         kMaxAnnouncedRecords),
-        committed_step_, Step(0), exclusions_digest_};
-    for (const WorkerName& peer : overlay_.ListFloodPeers()) overlay_.Send(peer, update);
-    announced_step_ = GetAgreedStep();
+  if (proposal_ && !proposal_->is_durable) {
+    if (Learn(proposal_->record)) AddUnauditedMachines(*proposal_);
+    proposal_.reset();
+  }
+  const std::vector<CommitRecord> new_records = ListRecordsAfter(
+      std::max(announced_step_, GetAgreedStep() - kMaxAnnouncedRecords), kMaxAnnouncedRecords);
+  announced_step_ = GetAgreedStep();
+  for (const WorkerName& peer : overlay_.ListFloodPeers()) {
+    if (!new_records.empty() || unaudited_steps_.HasUpdateFor(peer)) SendRecords(peer, new_records);
   }
   // After a conflict, the known records may not continue the local log.
   if (disk_.IsOpen() && !is_appending_ && !has_conflict_ && disk_.IsRetryDue()) AppendRecords();

@@ -7,6 +7,7 @@
 #include "protocol/membership/overlay.h"
 #include "protocol/storage/disk.h"
 #include "protocol/storage/log_repairer.h"
+#include "protocol/storage/unaudited_step_log.h"
 #include "store/commit_archive.h"
 
 namespace farpipe {
@@ -64,6 +65,12 @@ class Ledger {
 
   // Whether a state can be used: it is the committed one, or it is uncommitted and of this epoch.
   bool IsValid(const StateInfo& info, Digest epoch) const;
+  // Returns the steps of those valid `checkpoints` of one stage from which this worker could not
+  // resume alone, because the local log is too far behind them.
+  std::vector<Step> ListUnresumableSteps(const std::vector<CheckpointEntry>& checkpoints) const;
+
+  UnauditedStepLog& unaudited_steps() { return unaudited_steps_; }
+  const UnauditedStepLog& unaudited_steps() const { return unaudited_steps_; }
 
  private:
   // The parent digest of the next record.
@@ -81,12 +88,18 @@ class Ledger {
   // Keeps the records that fill a gap in memory too, so that they can be sent without the disk.
   void PrependRecords(const std::vector<CommitRecord>& records);
   void RequestRecords(const WorkerName& peer);
+  // Follows a full batch. In a long log, the requests in flight double with each round trip.
+  void ContinueFetch(const WorkerName& peer);
+  void SendRecords(const WorkerName& peer, std::vector<CommitRecord> records,
+                   Step first_missing_step = Step(0));
+  void AddUnauditedMachines(const CommitProposal& proposal);
   void AppendRecords();
 
   Context& context_;
   Overlay& overlay_;
   Disk& disk_;
   LogRepairer repairer_;
+  UnauditedStepLog unaudited_steps_{context_.run_index};
   std::deque<CommitRecord> records_;
   std::deque<Digest> earlier_state_digests_;  // Of the steps before `records_`, by step and stage.
   CommitArchive archive_;                     // The other fields of those steps.
@@ -104,6 +117,9 @@ class Ledger {
   bool was_current_ = false;                 // It has had every record of a neighbour.
   std::optional<WorkerName> deferred_peer_;  // It was ahead before the disk was ready.
   Time next_request_time_ = Time::min();
+  int64_t full_batch_count_ = 0;
+  int64_t window_batch_count_ = 0;  // See ContinueFetch.
+  Step requested_step_;             // The last step that those requests cover.
 };
 
 }  // namespace farpipe

@@ -29,9 +29,33 @@ NodeMetadata::StoredMembership NodeMetadata::ParseMembership(ByteSpan bytes) {
   return {std::move(contents.guest_stages), std::move(contents.roster)};
 }
 
+void NodeMetadata::RestoreUnauditedSteps() {
+  const bool was_saved = unaudited_steps_.IsSaved();
+  unaudited_steps_.MergeSteps(saved_.unaudited_steps);
+  if (was_saved) unaudited_steps_.ReportSavedVersion(unaudited_steps_.version());
+  // A reboot gives the machine another ID.
+  if (const auto* own_steps = FindOrNull(saved_.unaudited_steps, saved_.machine_key)) {
+    unaudited_steps_.MergeSteps({{GetOwnMachineKey(), *own_steps}});
+  }
+  const auto add_step = [&](MachineId machine, const RunStep& first) {
+    unaudited_steps_.MergeSteps({{machine, {{first.run_index, first.step}}}});
+  };
+  if (saved_.legacy_unaudited_step) add_step(GetOwnMachineKey(), *saved_.legacy_unaudited_step);
+  for (auto& [worker, suspicion] : saved_.suspicions) {
+    const std::optional<RunStep> first = std::exchange(suspicion.legacy_unaudited_step, {});
+    if (!first) continue;
+    suspicion.exclusion_run_index = first->run_index;
+    for (const MachineId machine : ListMachineKeys(worker, suspicion)) add_step(machine, *first);
+  }
+}
+
 void NodeMetadata::OnStoreOpened(ByteSpan bytes) {
   if (bytes.empty()) return;
   saved_ = ParseContents(bytes, context_.options.directory_id);
+  RestoreUnauditedSteps();
+  sites_.AddSites(saved_.known_sites);
+  // Releases before 0.4.0 stored the sites only there.
+  for (const RosterEntry& entry : ParseMembership(bytes).roster) sites_.AddSites({entry.site});
   invalidations_.MergeSuspicions(saved_.suspicions);
   std::set<Invalidation> stored;
   for (const auto& [excluded, step] : saved_.invalidations) {
@@ -39,10 +63,6 @@ void NodeMetadata::OnStoreOpened(ByteSpan bytes) {
     while (!stored.insert(invalidation).second) ++invalidation.index;
   }
   invalidations_.Merge(stored);
-  if (const auto& first = saved_.first_unaudited_step;
-      first && IsInLine(context_.options.history, first->run_index, first->step)) {
-    context_.first_unaudited_step = first;
-  }
   if (context_.hung_job_name.empty()) context_.hung_job_name = saved_.hung_job_name;
   context_.interrupted_process_count =
       std::clamp(saved_.interrupted_process_count, 0, kMinCrashLoopProcessCount);
@@ -55,10 +75,10 @@ void NodeMetadata::SaveChanges() {
   if (!disk_.IsOpen() || is_saving_ || !disk_.IsRetryDue()) return;
   Contents contents{.suspicions = invalidations_.suspicions(),
                     .directory_id = context_.options.directory_id,
-                    .first_unaudited_step = context_.first_unaudited_step,
                     .hung_job_name = context_.hung_job_name,
                     .interrupted_process_count = context_.interrupted_process_count +
                                                  (context_.is_first_microbatch_pending ? 1 : 0)};
+  if (sites_.known_sites().size() > 1) contents.known_sites = sites_.known_sites();
   for (const Invalidation& invalidation : invalidations_.List()) {
     contents.invalidations.push_back({invalidation.excluded, invalidation.step});
   }
@@ -73,7 +93,7 @@ void NodeMetadata::SaveChanges() {
       contents.invalidations == saved_.invalidations && contents.suspicions == saved_.suspicions &&
       contents.interrupted_process_count == saved_.interrupted_process_count &&
       contents.hung_job_name == saved_.hung_job_name &&
-      contents.first_unaudited_step == saved_.first_unaudited_step;
+      contents.known_sites == saved_.known_sites && unaudited_steps_.IsSaved();
   if (context_.now < next_address_time_ && are_findings_saved) return;
   next_address_time_ =
       context_.now +
@@ -99,13 +119,19 @@ void NodeMetadata::SaveChanges() {
       contents.addresses.push_back(address);
     }
   }
+  contents.unaudited_steps = unaudited_steps_.steps();
+  contents.machine_key = GetOwnMachineKey();
   is_saving_ = true;
   const bool has_findings = !contents.invalidations.empty() || !contents.suspicions.empty() ||
-                            contents.suspicions != saved_.suspicions;
+                            contents.suspicions != saved_.suspicions ||
+                            contents.known_sites != saved_.known_sites ||
+                            !unaudited_steps_.IsSaved();
   disk_.Submit(
-      [this, contents, roster_digest, has_findings](Store& store) -> Completion {
+      [this, contents, roster_digest, has_findings,
+       version = unaudited_steps_.version()](Store& store) -> Completion {
         store.SaveMetadata(Serialize(contents), has_findings);
-        return [this, contents, roster_digest] {
+        return [this, contents, roster_digest, version] {
+          unaudited_steps_.ReportSavedVersion(version);
           is_saving_ = false;
           saved_ = contents;
           saved_.roster = std::vector<RosterEntry>();

@@ -6,6 +6,7 @@
 
 #include "base/serialize.h"
 #include "protocol/commit/invalidation_log.h"
+#include "protocol/durability/site_tracker.h"
 #include "protocol/membership/overlay.h"
 #include "protocol/membership/worker_roster.h"
 #include "protocol/storage/disk.h"
@@ -13,17 +14,19 @@
 namespace farpipe {
 
 // Keeps on disk what a worker must remember besides checkpoints and commits: the audit findings,
-// its guest stages, the other workers, and some addresses through which to rejoin after the workers
-// in its `--join` list have left.
+// the unaudited steps, its guest stages, the other workers and sites, and some addresses through
+// which to rejoin after the workers in its `--join` list have left.
 class NodeMetadata {
  public:
   NodeMetadata(Context& context, Overlay& overlay, Disk& disk, InvalidationLog& invalidations,
-               WorkerRoster& roster)
+               WorkerRoster& roster, UnauditedStepLog& unaudited_steps, SiteTracker& sites)
       : context_(context),
         overlay_(overlay),
         disk_(disk),
         invalidations_(invalidations),
-        roster_(roster) {}
+        roster_(roster),
+        unaudited_steps_(unaudited_steps),
+        sites_(sites) {}
 
   // Throws Error if `bytes` is malformed.
   void OnStoreOpened(ByteSpan bytes);
@@ -52,21 +55,32 @@ class NodeMetadata {
     std::set<Stage> guest_stages;
     std::vector<RosterEntry> roster;
     Digest directory_id;  // NodeOptions::directory_id of the worker that stored `addresses`.
-    std::optional<RunStep> first_unaudited_step;
+    std::optional<RunStep> legacy_unaudited_step;  // Of its machine, before release 0.4.0.
     std::string hung_job_name;
     int interrupted_process_count = 0;
+    UnauditedSteps unaudited_steps;
+    MachineId machine_key = kUnsharedMachine;  // Of the process that stored them.
+    std::set<std::string> known_sites;         // Empty while the run has had only one.
     FARPIPE_MESSAGE(Contents, invalidations, addresses, suspicions, guest_stages, roster,
-                    directory_id, first_unaudited_step, hung_job_name, interrupted_process_count)
+                    directory_id, legacy_unaudited_step, hung_job_name, interrupted_process_count,
+                    unaudited_steps, machine_key, known_sites)
   };
 
   // Omits the addresses, also in the roster, if they were stored under another `directory_id`.
   static Contents ParseContents(ByteSpan bytes, Digest directory_id);
+  MachineId GetOwnMachineKey() const {
+    return GetMachineKey(context_.GetName(), context_.GetMachineId());
+  }
+  // Moves the unaudited steps of earlier releases out of `saved_.suspicions`.
+  void RestoreUnauditedSteps();
 
   Context& context_;
   Overlay& overlay_;
   Disk& disk_;
   InvalidationLog& invalidations_;
   WorkerRoster& roster_;
+  UnauditedStepLog& unaudited_steps_;
+  SiteTracker& sites_;
   Contents saved_;  // Without its roster, which grows with the cluster.
   Digest saved_roster_digest_ = ComputeDigest(Serialize(std::vector<RosterEntry>()));
   bool is_saving_ = false;

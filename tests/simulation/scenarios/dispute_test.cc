@@ -212,8 +212,7 @@ TEST(SuspicionTest, AReplacementWithTheNameOfAnExcludedWorkerLeavesItsMachineUns
   Context context{.options = {.definition = CreateMinimalRun(1, "scalar", {}).definition},
                   .host = host};
   InvalidationLog log(context);
-  for (const MachineId id : {7, 8})
-    log.RecordExcludedWorker({.name = "a", .machine_id = id}, Step(1));
+  for (const MachineId id : {7, 8}) log.RecordExcludedWorker({.name = "a", .machine_id = id});
   EXPECT_THAT(log.suspicions().at("a").machine_ids, testing::ElementsAre(7));
 }
 

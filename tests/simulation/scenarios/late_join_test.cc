@@ -14,11 +14,11 @@ class LateJoinTest : public testing::Test {
  protected:
   void StartJoinerAfter(Step step, double mbit_per_second, double round_trip_ms) {
     Scenario scenario = CreateFenmarkScenario(oracle_);
-    scenario.config.cluster = {{{"a", 0, "east"}, {"b", 0, "north"}},
+    scenario.config.cluster = {{{"a", 0, "east"}, {"b", 0, second_site_}},
                                {{{"east", "north"}, 200, 2},
                                 {{"east", joiner_site_}, mbit_per_second, round_trip_ms},
                                 {{"north", joiner_site_}, mbit_per_second, round_trip_ms}}};
-    scenario.config.runtime.peer_timeout_ms = 5000;
+    scenario.config.runtime.peer_timeout_ms = peer_timeout_ms_;
     scenario.costs.payload_scale = 1;
     scenario.costs.get_object_bytes = [this](const ObjectKey& key) {
       return key.kind == ObjectKind::kState ? state_bytes_ : 1000.0;
@@ -31,8 +31,10 @@ class LateJoinTest : public testing::Test {
 
   Node& GetNode(const WorkerName& name) { return cluster_->GetMachine(name).process->GetNode(); }
 
-  const Oracle oracle_ = ComputeFenmarkOracle(2200, 2, 1);
+  Oracle oracle_ = ComputeFenmarkOracle(2200, 2, 1);
   double state_bytes_ = 1e4;
+  int peer_timeout_ms_ = 5000;
+  std::string second_site_ = "north";
   std::string joiner_site_ = "central";  // It sorts first, so the joiner would lead.
   std::unique_ptr<Cluster> cluster_;
 };
@@ -52,6 +54,39 @@ TEST_F(LateJoinTest, CommitsContinueAndTheStatusIsStartingWhileTheLogIsFetched) 
   const Step first_step = run_until_fetched(Step(700));
   EXPECT_EQ(GetNode("joiner").GetStatus(false).phase, "starting");
   EXPECT_GT(run_until_fetched(Step(1700)), first_step + 2);
+}
+
+// The round trip makes the fetch outlast the time after which the safety checker expects copies.
+TEST_F(LateJoinTest, AJoinerIsNoCopyUntilItHasTheLog) {
+  second_site_ = "east";
+  joiner_site_ = "west";
+  peer_timeout_ms_ = 30'000;
+  StartJoinerAfter(Step(2000), 200, 3000);
+  Step held_step;
+  ASSERT_TRUE(cluster_->RunUntil(
+      [&] {
+        const RunStatus status = GetNode("a").GetStatus();
+        for (const auto& [step, holders] : status.stages.at(0).checkpoint_holders) {
+          if (ContainsValue(holders, "joiner")) held_step = step;
+        }
+        return held_step >= Step(2000);
+      },
+      120s));
+  EXPECT_GE(cluster_->checker().GetLogEnd(cluster_->GetMachine("joiner")), held_step - 4);
+  cluster_->RunUntilCommit(held_step + 10);
+}
+
+TEST_F(LateJoinTest, TheSecondEightBatchesOfALogTakeThreeRoundTrips) {
+  oracle_ = ComputeFenmarkOracle(4300, 2, 1);
+  StartJoinerAfter(Step(4100), 200, 600);
+  const auto run_until_logged = [&](Step step) {
+    const Machine& joiner = cluster_->GetMachine("joiner");
+    EXPECT_TRUE(
+        cluster_->RunUntil([&] { return cluster_->checker().GetLogEnd(joiner) >= step; }, 60s));
+    return cluster_->world().queue.GetTime();
+  };
+  const Time start_time = run_until_logged(Step(2048));
+  EXPECT_LT(run_until_logged(Step(4096)) - start_time, 4 * 600ms);
 }
 
 TEST_F(LateJoinTest, ATransferThatOutlastsTheUsualLagCompletes) {

@@ -78,6 +78,7 @@ TEST_F(MirrorTest, TwoOfThreeSitesGetEveryStageOfTheFinalStep) {
   for (const char* site : {"a", "b"})
     EXPECT_THAT(ListCompleteSteps(ListSiteMachines(site)), Contains(Step(3)));
   EXPECT_THAT(cluster.GetMachine("c2").outcome->message, HasSubstr("sites a, b."));
+  EXPECT_FALSE(cluster.GetMachine("c2").outcome->is_unmirrored);
 }
 
 TEST_F(MirrorTest, AShortOutageOrARestartAtTheEndDelaysTheExit) {
@@ -104,8 +105,33 @@ TEST_F(MirrorTest, BothSidesSayWhyASiteThatIsAwayLacksTheFinalStep) {
   ASSERT_TRUE(RunUntilExit(ListSiteMachines("a")));
   EXPECT_THAT(cluster.GetMachine("a0").outcome->message,
               HasSubstr("only in site a, because site b is away"));
+  EXPECT_TRUE(cluster.GetMachine("a0").outcome->is_unmirrored);
   EXPECT_FALSE(RunUntilExit(ListSiteMachines("b"), 60s));
   EXPECT_THAT(warnings, HasSubstr("cannot tell the end of the run from an outage"));
+}
+
+TEST_F(MirrorTest, TheLossOfASiteIsRememberedAcrossReplacementsAndRestarts) {
+  Cluster& cluster = StartCluster(CreateScenario(40, 1, {"a0", "b0"}));
+  cluster.RunUntilCommit(Step(2));
+  cluster.RetireMachine(cluster.GetMachine("b0"), true);
+  Machine& replacement = cluster.AddMachine(ParseWorker("a0x"));
+  cluster.StartWorker(replacement);
+  cluster.RunUntilCommit(Step(30));
+  cluster.RetireMachine(cluster.GetMachine("a0"), true);
+  for (int start_count = 0; start_count < 2; ++start_count) {
+    cluster.CutPower(replacement);
+    cluster.StartWorker(replacement);
+    ASSERT_TRUE(RunUntilExit({&replacement}));
+    EXPECT_TRUE(replacement.outcome.value().is_unmirrored);
+    EXPECT_THAT(replacement.outcome->message, HasSubstr("site b is away"));
+    EXPECT_THAT(replacement.outcome->message, HasSubstr("30, 35 may be in one site too"));
+  }
+}
+
+TEST_F(MirrorTest, ARunThatHasOnlyEverHadOneSiteIsNotUnmirrored) {
+  Cluster& cluster = StartCluster(CreateScenario(3, 2, {"a0", "a1"}));
+  ASSERT_TRUE(RunUntilExit(cluster.ListMachines()));
+  EXPECT_FALSE(cluster.GetMachine("a0").outcome->is_unmirrored);
 }
 
 TEST_F(MirrorTest, TheLastLineNamesADiskThatFailsAfterItsCopyIsConfirmed) {
@@ -118,6 +144,7 @@ TEST_F(MirrorTest, TheLastLineNamesADiskThatFailsAfterItsCopyIsConfirmed) {
   ASSERT_TRUE(RunUntilExit(cluster.ListMachines()));
   for (const Machine* machine : cluster.ListMachines()) {
     EXPECT_THAT(machine->outcome.value().message, HasSubstr("worker b1 has reported a disk error"));
+    EXPECT_TRUE(machine->outcome->is_unmirrored);
   }
 }
 
@@ -214,6 +241,7 @@ TEST_F(MirrorTest, ASmallSiteTakesTheFinalStepOfEveryStageButNotEverySnapshot) {
   EXPECT_EQ(ListCompleteSteps(ListSiteMachines("b")), std::set{Step(7)});
   for (const Machine* machine : cluster.ListMachines()) {
     EXPECT_THAT(machine->outcome.value().message, HasSubstr("Step 5 is not mirrored"));
+    EXPECT_TRUE(machine->outcome->is_unmirrored);
   }
 }
 
@@ -321,7 +349,7 @@ class RandomMirrorTest : public MirrorTest, public testing::WithParamInterface<i
   // Whether `step` precedes the final step, the last line of `reporter` names it as not mirrored,
   // `others` lack a stage of it, and every holder of every such stage is unavailable.
   bool IsExempt(Step step, const MachineList& others, const Machine& reporter) {
-    if (step == Step(kStepCount) || !reporter.outcome ||
+    if (step == Step(kStepCount) || !reporter.outcome || !reporter.outcome->is_unmirrored ||
         !testing::Value(reporter.outcome->message,
                         testing::ContainsRegex(fmt::format(" {}[, ].*not mirrored", step)))) {
       return false;

@@ -124,8 +124,10 @@ TEST(RestartTest, AWorkerThatKnowsOfItsExclusionStartsNoCommit) {
   const Ledger ledger(worker.context, worker.overlay, disk);
   InvalidationLog invalidations(worker.context);
   const CheckpointManager checkpoints(worker.context, disk, ledger);
-  const Termination termination(worker.context, worker.overlay, disk, ledger, invalidations,
-                                checkpoints);
+  const WorkerRoster roster(worker.context, worker.overlay.membership());
+  const SiteTracker sites(worker.context, worker.overlay, disk, ledger, roster);
+  const FinishTracker finish(worker.context, worker.overlay, disk, ledger, checkpoints, sites);
+  const Termination termination(worker.context, worker.overlay, ledger, invalidations, finish);
   invalidations.Merge({{"b"}});
   EXPECT_FALSE(termination.IsShuttingDown());
   invalidations.Merge({{"a"}});

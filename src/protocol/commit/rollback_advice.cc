@@ -1,0 +1,51 @@
+#include "protocol/commit/rollback_advice.h"
+
+namespace farpipe {
+namespace {
+
+// Runs after the exclusion do not count: the operator has forked since, and knows the machine.
+std::optional<Step> FindFirstUnauditedStep(const RunHistory& history, const UnauditedSteps& steps,
+                                           const WorkerName& worker, const Suspicion& suspicion) {
+  std::optional<Step> first_step;
+  for (const MachineId machine : ListMachineKeys(worker, suspicion)) {
+    if (!steps.contains(machine)) continue;
+    for (const auto& [run_index, step] : steps.at(machine)) {
+      if (run_index <= suspicion.exclusion_run_index && IsInLine(history, run_index, step)) {
+        first_step = std::min(first_step.value_or(step), step);
+      }
+    }
+  }
+  return first_step;
+}
+
+std::string DescribeRollback(const Context& context, Step first_step, Step committed_step) {
+  // Other recent steps would expire before the operator has typed the command.
+  for (Step step = first_step - 1; step > Step(0); step = step - 1) {
+    if (context.IsPermanent(step) || context.retention.IsRetainedSnapshot(step, committed_step)) {
+      return fmt::format("roll back with `farpipe fork --fork-at {} {} --secret-file FILE`", step,
+                         context.options.address);
+    }
+  }
+  return "no earlier snapshot or pin is retained for `farpipe fork --fork-at`, so start a new run";
+}
+
+}  // namespace
+
+std::map<WorkerName, std::string> DescribeRollbacks(const Context& context,
+                                                    const InvalidationLog& invalidations,
+                                                    const Ledger& ledger) {
+  std::map<WorkerName, std::string> descriptions;
+  for (const auto& [worker, suspicion] : invalidations.suspicions()) {
+    if (suspicion.version != kExcludedVersion) continue;
+    if (const std::optional<Step> first_step = FindFirstUnauditedStep(
+            context.options.history, ledger.unaudited_steps().steps(), worker, suspicion)) {
+      descriptions[worker] = fmt::format(
+          "its results were wrong, and commits from step {} on include steps that its machine "
+          "computed without an audit; {}",
+          *first_step, DescribeRollback(context, *first_step, ledger.GetCommittedStep()));
+    }
+  }
+  return descriptions;
+}
+
+}  // namespace farpipe
