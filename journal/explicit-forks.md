@@ -21,3 +21,6 @@ That guess caused 28 of 81 fork bugs. F121 and F126 needed opposite answers to c
 
 A first version checked the abandoned settings before it looked for a repetition. A retried fork to AdamW would then have been asked for the
 precision that it had itself selected, so the repetition is checked first.
+
+It also let a fork slip between a start's selection of its run and its lock, while the start read its data. The start then trained the parent,
+whose retention knows nothing of the fork's origin. `CheckRunIsCurrent` now reads the history again under the lock.

@@ -38,7 +38,7 @@ void ForkPlan::AppendFork(const RunCommit& commit, Step last_step, ForkResult& r
   const RunRecord fork = CreateFork(history_, commit, changes_);
   result.history = history_;
   result.notes = changes_.notes;
-  result.is_repeated = !request_.is_forced && IsRepeated(fork, last_step);
+  result.is_repeated = IsRepeated(fork, last_step);
   if (result.is_repeated) return;
   CheckAbandonedChanges(fork);
   result.history.push_back(fork);
@@ -46,12 +46,14 @@ void ForkPlan::AppendFork(const RunCommit& commit, Step last_step, ForkResult& r
 
 bool ForkPlan::IsRepeated(const RunRecord& fork, Step last_step) const {
   const RunRecord& current = history_.back();
+  // Without a commit of its own, there is nothing that --force could roll back.
+  if (fork.run_id == current.run_id && last_step <= fork.fork_step) return true;
+  if (request_.is_forced) return false;
   if (!request_.step) {
     return history_.size() > 1 && HasSameData(current, fork) &&
            ListDifferentSettings(fork, current).empty() &&
            !ParseDefinition(current.definition).HasRetiredInt8();
   }
-  if (fork.run_id == current.run_id && last_step <= fork.fork_step) return true;
   if (std::ranges::count(history_, fork.run_id, &RunRecord::run_id) == 0) return false;
   throw Error(
       "this fork at step {} has taken effect before, as run {}{}, so nothing was changed. To roll "

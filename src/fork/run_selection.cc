@@ -125,4 +125,10 @@ Config SelectRun(const Config& config, const fs::path& output_directory, bool is
   return stored;
 }
 
+void CheckRunIsCurrent(const Config& config, const fs::path& output_directory) {
+  if (GetCurrentRunIndex(ReadOutputHistory(output_directory)) <= config.GetRunIndex()) return;
+  throw Error("{} was forked during this start; run the same command again to continue the fork",
+              output_directory.string());
+}
+
 }  // namespace farpipe

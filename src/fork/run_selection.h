@@ -36,4 +36,8 @@ RunHistory ReadOutputHistory(const std::filesystem::path& output_directory);
 Config SelectRun(const Config& config, const std::filesystem::path& output_directory,
                  bool is_dry_run);
 
+// Throws Error if a fork has been made since SelectRun returned `config`: retention in the parent
+// would delete its origin. The caller holds the directory's lock.
+void CheckRunIsCurrent(const Config& config, const std::filesystem::path& output_directory);
+
 }  // namespace farpipe

@@ -68,6 +68,7 @@ OutputDirectory::OutputDirectory(const fs::path& path, const Config& config,
       runs_(ListRuns(config, inputs)),
       lock_(WaitForLock(path_)),
       report_(path_, config_, run_id_, train_token_count_) {
+  CheckRunIsCurrent(config_, path_);
   if (IsUnstartedCopy(path_)) AssignCopyToWorker(path_, config_.cluster);
   // The workers go first: an earlier release refuses them once they are migrated.
   for (const fs::path& directory : ListWorkerDirectories()) {

@@ -142,6 +142,7 @@ class Trainer {
     if (!output_lock_) {
       output_lock_ = GetPosixFileSystem().LockDirectory(state_directory_.parent_path());
     }
+    CheckRunIsCurrent(config_, state_directory_.parent_path());
     {
       // The state directory goes first: an earlier release refuses it once it is migrated.
       const auto lock = GetPosixFileSystem().LockDirectory(state_directory_);

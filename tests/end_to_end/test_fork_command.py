@@ -1,5 +1,7 @@
 """`farpipe fork`: its targets, rollbacks, repetitions, crashes and --output."""
 
+import os
+import pathlib
 import shutil
 import signal
 
@@ -20,6 +22,13 @@ def check_refusal(result, *expected_texts):
     assert result.returncode == 1, result.stdout + result.stderr
     for text in expected_texts:
         assert text in result.stderr
+
+
+def list_open_paths(pid):
+    try:
+        return [path.readlink() for path in pathlib.Path(f"/proc/{pid}/fd").iterdir()]
+    except FileNotFoundError:  # The process has closed one of them.
+        return []
 
 
 def test_a_rollback_needs_a_value_for_each_change_that_it_abandons(run):
@@ -69,7 +78,8 @@ def test_a_repeated_fork_changes_nothing_without_force(run, fork_step):
     files = read_tree(output)
     assert run_fork(output, fork_step, settings).returncode == (1 if fork_step else 0)
     assert read_tree(output) == files and len(read_history(output)) == 2
-    fork_directory(output, fork_step, settings, ["--force"])
+    for _ in range(2 if fork_step else 1):
+        fork_directory(output, fork_step, settings, ["--force"])
     assert train_commits(run) == expected and len(read_history(output)) == 3
 
 
@@ -120,6 +130,32 @@ def test_a_crash_before_any_record_leaves_one_history(run):
         assert {len(read_history(path)) for path in [output, *output.glob("workers/*")]} == {
             1 + is_forked}
         check_success(run_farpipe("verify", output))
+
+
+@pytest.mark.parametrize("command", ["train", "launch"])
+def test_a_start_does_not_continue_a_run_that_is_forked_meanwhile(run, command):
+    run.configure(create_workers([1, 1, 1]), SHORT_RUN)
+    output = run.output_directory
+    arguments = [command, run.config_path, "--output", output, "--threads", 1]
+    check_success(run_farpipe(*arguments))
+    # Between selecting its run and locking the directory, `train` checks the free space, and
+    # `launch` reads its fault schedule.
+    faults = DiskFaults(run.directory)
+    faults.set_rules("space launch/state block 1")
+    pipe_path = run.directory / "faults.pipe"
+    os.mkfifo(pipe_path)
+    pipe_descriptor = os.open(pipe_path, os.O_RDWR)
+    options = ["--faults", pipe_path] if command == "launch" else []
+    process = run.start_process([*arguments, *options], run.log_path, faults.environment)
+    wait_until(lambda: faults.has_blocked(1) or pipe_path in list_open_paths(process.pid),
+               "the start has selected its run", [process])
+    fork_directory(output, 10, NEW_RATE)
+    files = read_tree(output)
+    faults.set_rules()
+    os.close(pipe_descriptor)
+    assert process.wait(TIMEOUT_SECONDS) == 1
+    assert "was forked during this start" in run.log_path.read_text()
+    assert read_tree(output) == files
 
 
 def test_a_running_train_is_not_forked(run):
