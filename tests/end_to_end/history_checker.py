@@ -24,6 +24,7 @@ PHASES = {
     "replaying",
     "mirroring",
     "finished",
+    "paused",
     "not_running",
     "unresponsive",
 }
@@ -121,7 +122,9 @@ class Checker:
             if event["only_copies"]
         ]
         intervals += [
-            (fork["start"], fork["end"] + 5) for fork in self.forks if fork.get("is_restart")
+            (fork["start"], fork["end"] + 5)
+            for fork in self.list_events("request")
+            if fork.get("is_restart")
         ]
         intervals += [
             (fork["start"], float("inf"))
@@ -285,7 +288,7 @@ class Checker:
             )
         if reply["is_overdue"] and reply["tokens_per_second"]:
             self.add_violation("P66 speed", request, "tokens_per_second is not 0 while overdue")
-        if reply["phase"] in ("not_running", "finished") and self.is_undisturbed(request):
+        if reply["phase"] in ("not_running", "finished", "paused") and self.is_undisturbed(request):
             self.add_violation(
                 "P65 wrong_phase", request, f"phase is {reply['phase']} while all workers run"
             )

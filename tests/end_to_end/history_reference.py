@@ -80,8 +80,8 @@ class ReferenceRecorder:
         ]
         last_steps = self.list_observed_steps(runs)
         root = self.directory / "reference"
-        fork_settings = {
-            str(event["settings"]["optimizer.learning_rate"]): event["settings"]
+        fork_requests = {
+            str(event["settings"]["optimizer.learning_rate"]): event
             for event in self.events
             if event.get("command") == "fork"
         }
@@ -90,6 +90,7 @@ class ReferenceRecorder:
             for event in self.events
             if event.get("command") in ("export", "evaluate", "generate") and event["status"] == 0
         ]
+        settings = {}
         try:
             for index, run in enumerate(runs):
                 output = root / str(index)
@@ -100,6 +101,10 @@ class ReferenceRecorder:
                         for line in run["definition"]
                         if line.startswith("optimizer.learning_rate ")
                     )
+                    # Without --fork-at, a fork that has no commit yet passes on its changes.
+                    if fork_requests[rate]["step"] or run["parent_index"] == index - 1:
+                        settings = {}
+                    settings.update(fork_requests[rate]["settings"])
                     prefix = f"step{run['fork_step']:09}-"
                     shutil.copytree(
                         root / str(run["parent_index"]),
@@ -116,7 +121,7 @@ class ReferenceRecorder:
                             output,
                             "--fork-at",
                             run["fork_step"],
-                            *(f"--set={key}={value}" for key, value in fork_settings[rate].items()),
+                            *(f"--set={key}={value}" for key, value in settings.items()),
                         )
                     )
                 message = self.train_reference(
