@@ -408,7 +408,8 @@ Time Node::Implementation::ProcessInputs(Time now) {
   if (stop_saver.SaveBeforeStop()) termination.RequestStop();
   finish.UpdateFinishedState();
   termination.UpdateTermination(ledger.IsAppending() || pins.IsBusy() || abandoned_runs.IsBusy() ||
-                                checkpoint_manager.IsBusy() || metadata.IsSaving());
+                                    checkpoint_manager.IsBusy() || metadata.IsSaving(),
+                                disk.IsHung());
   overlay_time = std::min(overlay_time, overlay.FlushBundles());
   if (needs_reconcile || context.has_completion) return now + milliseconds(1);
   return std::min({leaders.empty() ? Time::max() : next_tick_time, coordinator_time,

@@ -68,7 +68,7 @@ void Termination::WarnOfPossibleEnd() {
       context_.retention.final_step));
 }
 
-void Termination::UpdateTermination(bool is_writing) {
+void Termination::UpdateTermination(bool is_writing, bool is_disk_hung) {
   if (!start_time_) start_time_ = context_.now;
   linger_start_time_ = std::max(linger_start_time_, finish_.neighbor_fetch_time());
   if (pending_outcome_ && pending_outcome_->kind == NodeOutcome::Kind::kFinished) {
@@ -80,6 +80,13 @@ void Termination::UpdateTermination(bool is_writing) {
     pending_outcome_ = DecideOutcome();
   }
   if (!pending_outcome_) return WarnOfPossibleEnd();
+  // A slow disk gets the time to log what a stop has reported, but not the commits of a later
+  // start.
+  if (context_.now <= linger_start_time_ + kMaxLinger) stop_step_ = ledger_.GetCommittedStep();
+  if (pending_outcome_->kind == NodeOutcome::Kind::kStopped && ledger_.IsAppending() &&
+      ledger_.GetDurableStep() < stop_step_ && !is_disk_hung) {
+    return;
+  }
   // Workers enter a fork one by one, and its last step may follow at once.
   const bool is_switching =
       !context_.options.history.empty() && !shutdown_ && context_.now < *start_time_ + kMaxLinger;

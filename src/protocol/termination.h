@@ -29,7 +29,7 @@ class Termination {
   void FailLocally(const std::string& error) { outcome_ = {NodeOutcome::Kind::kFailed, error}; }
 
   // `is_writing`: a disk job is in progress. Call it after FinishTracker::UpdateFinishedState.
-  void UpdateTermination(bool is_writing);
+  void UpdateTermination(bool is_writing, bool is_disk_hung);
   const std::optional<NodeOutcome>& outcome() const { return outcome_; }
 
  private:
@@ -46,6 +46,7 @@ class Termination {
   std::optional<NodeOutcome> pending_outcome_;  // Becomes `outcome_` when the lingering ends.
   std::optional<Time> start_time_;
   Time linger_start_time_{};
+  Step stop_step_;                        // The last commit that became known during the lingering.
   std::optional<Time> stall_start_time_;  // Set while a stage has no reachable replica.
   bool has_warned_ = false;
   std::optional<NodeOutcome> outcome_;
