@@ -75,6 +75,10 @@ OutputDirectory::OutputDirectory(const fs::path& path, const Config& config,
     const auto lock = WaitForLock(directory);
     CheckRunId(directory, run_id_);
     if (!config_.history.empty()) WaitUntilReadable(directory);
+    // A record would make a new worker's start count as a restart.
+    if (config_.history.empty() && ListStateDirectories(GetPosixFileSystem(), directory).empty()) {
+      continue;
+    }
     RecordRunHistory(GetPosixFileSystem(), directory, runs_);
   }
   RecordRunHistory(GetPosixFileSystem(), path_, runs_);

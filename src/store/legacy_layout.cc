@@ -218,6 +218,11 @@ LegacyLayout ReadLegacyLayout(FileSystem& file_system, const fs::path& directory
                               const RunHistory& history) {
   LegacyLayout layout;
   try {
+    layout.last_run_index = GetCurrentRunIndex(ReadLegacyForks(file_system, directory));
+  } catch (const DamageError&) {
+    layout.last_run_index = GetCurrentRunIndex(history);
+  }
+  try {
     layout.top_level_index = GetCurrentRunIndex(ReadLegacySwitchedForks(file_system, directory));
   } catch (const DamageError&) {
     layout.top_level_index = InferTopLevelIndex(file_system, directory, history);
@@ -236,12 +241,33 @@ LegacyLayout ReadLegacyLayout(FileSystem& file_system, const fs::path& directory
   return layout;
 }
 
-PinSet ReadLegacyPins(FileSystem& file_system, std::span<const RunStore> stores) {
+PinSet ReadLegacyPins(FileSystem& file_system, const fs::path& directory,
+                      const RunHistory& history) {
   static const std::regex kPattern(R"(\d{1,18})");
   PinSet pins;
-  for (const RunStore& store : stores) {
+  const auto add_unnamed_pins = [&](const RunStore& store) {
     for (const std::string& name : file_system.ListDirectory(store.directory / kPinDirectoryName)) {
       if (std::regex_match(name, kPattern)) pins.insert({std::stoll(name), store.run_index});
+    }
+  };
+  const LegacyLayout layout = ReadLegacyLayout(file_system, directory, history);
+  // A switch that has left its run may not have renamed that run's pins yet.
+  if (layout.is_switching) {
+    add_unnamed_pins(
+        {GetCurrentRunIndex(ReadLegacySwitchedForks(file_system, directory)), directory});
+  }
+  for (const RunStore& store : layout.stores) {
+    add_unnamed_pins(store);
+    if (store.run_index >= std::min(layout.last_run_index, GetCurrentRunIndex(history)) ||
+        store.directory.parent_path() == directory / kLegacyPinnedName) {
+      continue;
+    }
+    for (const std::string& name :
+         file_system.ListDirectory(store.directory / kCheckpointDirectoryName)) {
+      if (ParseCheckpointFileSuffix(name) != "") continue;
+      const Step step = ParseCheckpointFileStep(name);
+      pins.insert(
+          {step.value(), FindComputingRun(history, store.run_index, step), kMigratedPinTag});
     }
   }
   return pins;

@@ -30,6 +30,7 @@ struct LegacyLayout {
   // The run that the top-level files belong to. Empty if they may be those of two runs.
   std::optional<int> top_level_index;
   bool is_switching = false;     // The earlier stores then have all that the top level had.
+  int last_run_index = 0;        // Of the last run that the earlier release knew.
   std::vector<RunStore> stores;  // The top level first, if its run is known.
 };
 
@@ -59,8 +60,10 @@ std::multimap<int, std::string> ListLegacyMarkers(FileSystem& file_system,
 LegacyLayout ReadLegacyLayout(FileSystem& file_system, const std::filesystem::path& directory,
                               const RunHistory& history);
 
-// Returns the pins of release 0.2.0, which name no run, and stay with a fork's parent.
-PinSet ReadLegacyPins(FileSystem& file_system, std::span<const RunStore> stores);
+// Returns the pins that a migration writes: those of release 0.2.0, which name no run and stay with
+// a fork's parent, and one for each step that the directory keeps for an earlier run.
+PinSet ReadLegacyPins(FileSystem& file_system, const std::filesystem::path& directory,
+                      const RunHistory& history);
 
 // Whether the absolute `path` is the store of an earlier run in a forked directory.
 bool IsLegacyEarlierStore(FileSystem& file_system, const std::filesystem::path& path);

@@ -70,8 +70,8 @@ class Migration {
       CopyTopLevelReports(*layout_.top_level_index);
     }
     if (!layout_.top_level_index) LinkUnknownFilesToLost();
-    pins_.merge(ReadLegacyPins(file_system_, ListPinDirectoryOwners()));
-    RetentionFiles(file_system_, directory_).AddPins(pins_);
+    RetentionFiles(file_system_, directory_)
+        .AddPins(ReadLegacyPins(file_system_, directory_, history_));
     for (const fs::path& path : changed_directories_) file_system_.SyncDirectory(path);
     for (int index = 0; index < std::ssize(history_); ++index) {
       if (HasDefinition(index)) WriteRunRecord(file_system_, directory_, history_, index);
@@ -91,10 +91,8 @@ class Migration {
     RunHistory stored;
     try {
       stored = ReadLegacyForks(file_system_, directory_);
-      stored_run_index_ = GetCurrentRunIndex(stored);
     } catch (const DamageError&) {
       if (history_.size() < 2) throw;
-      stored_run_index_ = GetCurrentRunIndex(history_);
     }
     CheckLegacyFilesAreNotMixed(file_system_, directory_);
     if (const auto run = ReadLegacyRun(file_system_, directory_, /*is_verified=*/true);
@@ -232,10 +230,6 @@ class Migration {
         LinkIfMissing(path, target);
       }
       checkpoint_names_.insert(name);
-      if (store.run_index < stored_run_index_ &&
-          store.directory.parent_path() != directory_ / kLegacyPinnedName) {
-        pins_.insert({step.value(), run_index, kMigratedPinTag});
-      }
     }
   }
 
@@ -287,16 +281,6 @@ class Migration {
          ListFiles(directory_ / kCommitDirectoryName, CommitLog::IsLogFileName)) {
       LinkToLost(path);
     }
-  }
-
-  // A switch that has left its run may not have renamed that run's pins yet.
-  std::vector<RunStore> ListPinDirectoryOwners() const {
-    std::vector<RunStore> stores = layout_.stores;
-    if (layout_.is_switching) {
-      stores.push_back(
-          {GetCurrentRunIndex(ReadLegacySwitchedForks(file_system_, directory_)), directory_});
-    }
-    return stores;
   }
 
   // Earlier releases read the metadata of each directory that has checkpoints/, and then refuse it.
@@ -359,7 +343,7 @@ class Migration {
                name == kMetadataName || name == RetentionFiles::kPolicyName;
       });
     }
-    if (stored_run_index_ > 0) {
+    if (layout_.last_run_index > 0) {
       for (const char* name : {kLegacyParentsName, kLegacyPinnedName, kLegacySwitchName}) {
         RemoveDirectory(directory_ / name, [](const std::string& /*name*/) { return false; });
       }
@@ -379,9 +363,7 @@ class Migration {
   FileSystem& file_system_;
   const fs::path directory_;
   RunHistory history_;
-  int stored_run_index_ = 0;  // Of the last run that the earlier release knew.
   LegacyLayout layout_;
-  PinSet pins_;
   std::set<fs::path> changed_directories_;
   std::set<fs::path> checkpoint_names_;
   std::set<fs::path> curve_names_;

@@ -106,8 +106,9 @@ std::set<Step> RetentionFiles::ListPins() const {
 
 PinSet RetentionFiles::ReadPins() const {
   const std::shared_ptr<const StoreLayout> layout = reader_.GetLayout();
-  PinSet pins =
-      ReadLegacyPins(file_system_, std::span(layout->stores).first(layout->legacy_store_count));
+  PinSet pins;
+  if (layout->legacy_store_count > 0)
+    pins = ReadLegacyPins(file_system_, directory_, layout->history);
   for (const std::string& name : file_system_.ListDirectory(GetPinDirectory())) {
     if (const std::optional<Pin> pin = ParsePinName(name)) pins.insert(*pin);
   }

@@ -52,6 +52,7 @@ def test_readers_open_a_layout_on_a_read_only_disk(run, faults, name):
     check_success(run_farpipe("export", *directories, "--output", run.directory / "model"))
     check_success(run_farpipe("verify", *directories))
     assert "step 25 before a rollback: stages 0 1, pinned in run 0" in list_pins(*directories)
+    assert "step 30 before a rollback: stages 0 1, pinned in run 0" in list_pins(*directories)
     if not name.startswith("train"):
         (run.directory / "secret").write_text("a secret of enough characters")
         (run.directory / "secret").chmod(0o600)

@@ -39,7 +39,7 @@ class MigrationTest : public testing::TestWithParam<const char*> {
     history_ = ReadRunHistory(kDirectory, file_system_);
     if (history_.empty()) history_ = {{.run_id = GetReader().ReadMetadata().value().run_id}};
     expected_runs_ = ReadRuns();
-    expected_pins_ = ListActivePins(RetentionFiles(GetReader()).ReadPins());
+    expected_pins_ = RetentionFiles(GetReader()).ReadPins();
   }
 
   StoreReader GetReader() { return StoreReader(file_system_, kDirectory).SelectRun(); }
@@ -60,7 +60,7 @@ class MigrationTest : public testing::TestWithParam<const char*> {
 
   void ExpectSameContents() {
     EXPECT_TRUE(ReadRuns() == expected_runs_);
-    EXPECT_EQ(ListActivePins(RetentionFiles(GetReader()).ReadPins()), expected_pins_);
+    EXPECT_EQ(RetentionFiles(GetReader()).ReadPins(), expected_pins_);
   }
 
   // A release up to 0.3.1 may use a state directory until its metadata has a newer version.
@@ -107,7 +107,7 @@ class MigrationTest : public testing::TestWithParam<const char*> {
   FakeFileSystem::Image image_;
   RunHistory history_;
   std::vector<RunContents> expected_runs_;
-  std::vector<Pin> expected_pins_;
+  PinSet expected_pins_;
 };
 
 TEST_P(MigrationTest, KeepsEveryCheckpointAndPinsThoseOfTheParents) {
