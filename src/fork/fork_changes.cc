@@ -95,7 +95,7 @@ class ChangeSelector {
   }
 
   DataConfig FindBaseData() const {
-    const DataConfig data = FindRunData(history_, changes_.base_index, request_.record_directory);
+    DataConfig data = FindRunData(history_, changes_.base_index, request_.record_directory);
     if (!data.train.empty() || !HasSameData(history_[changes_.base_index], history_.back()))
       return data;
     // The files that --set replaces may have changed.

@@ -12,6 +12,7 @@ from fork_helpers import (ALL_SNAPSHOTS, WorkerGroup, create_data_setting, evalu
                           train_commits)
 from launched_run import (ENDLESS_RUN, FIXED_STAGES, TIMEOUT_SECONDS, check_success, create_workers,
                           read_tree, run_farpipe, wait_until)
+from released_layouts import extract_layout
 from run_layout import list_checkpoint_paths, read_history
 
 NEW_RATE = {"optimizer.learning_rate": 0.01}
@@ -212,6 +213,25 @@ def test_output_makes_an_independent_run(run, source_command, command):
     assert read_commits(output) == train_commits(run, "train", 10, NEW_RATE)
     check_success(run_farpipe("verify", output))
     check_refusal(start_run(source_command, output), f"holds a run of `farpipe {command}`")
+
+
+@pytest.mark.parametrize("name", ["launch", "train", "train-switching"])
+def test_a_directory_of_release_031_is_copied_unchanged_and_forked(tmp_path, name):
+    """Step 25 of its original run is abandoned and pinned."""
+    expected = extract_layout(name, tmp_path)[0]
+    source = next(path.parent for path in tmp_path.glob("*/forks*.json"))
+    files = read_tree(source)
+    arguments = ["--run=0", "--set=training.steps=30", "--set=training.seed=1"]
+    fork_directory(source, 25, arguments=[*arguments, "--output", tmp_path / "copy"])
+    assert read_tree(source) == files
+    check_success(run_farpipe("verify", tmp_path / "copy"))
+    fork_directory(source, 25, arguments=arguments)
+    for command, directory in [("train", tmp_path / "copy"), (name.partition("-")[0], source)]:
+        check_success(run_farpipe(command, tmp_path / "config.toml", "--output", directory,
+                                  "--threads", 1, *(["--no-pin"] if command == "launch" else [])))
+    commits = read_commits(source)
+    assert commits == read_commits(tmp_path / "copy")
+    assert commits[:25] == expected[:25] and list_losses(commits) == list_losses(expected)
 
 
 def test_output_is_complete_or_absent_after_a_crash(run):

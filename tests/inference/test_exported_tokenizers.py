@@ -255,7 +255,7 @@ def test_record_that_starts_after_a_fork_loses_no_chat_template(tmp_path, source
         arguments = [shutil.copytree(tmp_path / "run", tmp_path / "other")]
         shutil.rmtree(tmp_path / "chat")
     shutil.rmtree(tmp_path / "run/tokenizer")  # As on a worker that joins the fork.
-    check_success(fork_run(tmp_path))
+    check_success(run_farpipe("train", tmp_path / "run.toml", "--output", tmp_path / "run"))
     export = export_model(tmp_path / "run", tmp_path / "export", *arguments)
     assert "chat_template" in json.loads((export / "tokenizer_config.json").read_text())
     assert (export / "generation_config.json").exists()

@@ -130,6 +130,17 @@ def test_export_from_the_parent_of_a_fork_finds_the_tokenizer(tmp_path):
     assert (tmp_path / "export/tokenizer.model").read_bytes() == expected
 
 
+def test_a_fork_in_a_new_directory_has_the_tokenizer(tmp_path):
+    prepare_corpus(tmp_path)
+    train_model(tmp_path, "run", SETTINGS)
+    check_success(run_farpipe("fork", tmp_path / "run", "--output", tmp_path / "copy"))
+    expected = (tmp_path / "corpus/tokenizer.model").read_bytes()
+    for name in ["corpus", "run"]:
+        shutil.rmtree(tmp_path / name)
+    export_model(tmp_path / "copy", tmp_path / "export")
+    assert (tmp_path / "export/tokenizer.model").read_bytes() == expected
+
+
 def test_run_never_takes_another_tokenizer(tmp_path):
     prepare_corpus(tmp_path)
     train_model(tmp_path, "run", SETTINGS)
