@@ -201,6 +201,7 @@ std::vector<CommitRecord> StoreReader::ReadIntactCommits(Step first_step, Step l
     }
   }
   std::vector<CommitRecord> records;
+  records.reserve(records_by_step.size());
   for (auto& [step, record] : records_by_step) records.push_back(std::move(record));
   return records;
 }

@@ -59,6 +59,11 @@ def test_readers_open_a_layout_on_a_read_only_disk(run, faults, name):
         status = run_farpipe("status", directories[0], "--json", "--secret-file",
                              run.directory / "secret")
         assert json.loads(status.stdout)["last_commit"]["step"] >= 35
+    if name != "workers":
+        fork_directory(run.output_directory, 25, arguments=[
+            run.config_path, "--run", 0, "--output", run.directory / "copy"])
+        assert evaluate(run.directory / "copy", "--data", run.directory / "val.bin")[
+            "digest"] == expected[0][24]["digest"]
     assert read_tree(run.output_directory) == files
 
 

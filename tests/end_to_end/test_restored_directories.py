@@ -9,8 +9,10 @@ import pytest
 
 from fork_helpers import (ALL_SNAPSHOTS, evaluate, fork_directory, list_pins, read_commits,
                           run_fork, train, train_commits)
-from launched_run import check_success, create_workers, read_tree, run_farpipe
+from launched_run import (ENDLESS_RUN, FIXED_STAGES, check_success, create_workers, read_tree,
+                          run_farpipe)
 from run_layout import get_run_directory, list_run_directories, read_history
+from worker_cluster import FixedAddressGroup
 
 
 def test_backup_of_an_earlier_fork_does_not_displace_the_later_one(run):
@@ -56,32 +58,64 @@ def test_a_missing_record_is_named(run):
         assert result.returncode == 1 and f"{name}/record.json is missing" in result.stderr
 
 
-def test_files_of_several_moments_yield_one_run(run):
+def read_files(directory):
+    return {path.relative_to(directory): path.read_bytes()
+            for path in directory.rglob("*") if path.is_file()}
+
+
+def write_mixed_copy(directory, moments, generator):
     """Each file comes from a random moment, at which it may not exist, as in `rclone sync`."""
+    for name in sorted(set().union(*moments)):
+        if (content := generator.choice(moments).get(name)) is not None:
+            (directory / name).parent.mkdir(parents=True, exist_ok=True)
+            (directory / name).write_bytes(content)
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_workers_resume_from_backups_that_were_taken_across_a_rollback(run, seed):
+    stages = {"a": 0, "b": 1}
+    group = FixedAddressGroup(run, {**ENDLESS_RUN, **FIXED_STAGES, **ALL_SNAPSHOTS,
+                                    "runtime.replay_delay_ms": 500}, names="ab")
+    moments = []
+    for run_count in [1, 2]:
+        group.start_workers(stages)
+        if run_count == 2:
+            group.wait_for_step("a", len(group.read_commits("a")) + 2)
+            group.fork("a", {"training.seed": 2}, "--fork-at=5")
+        for name in stages:
+            group.wait_for_step(name, 12, run_count)
+        group.kill(*stages)
+        moments.append(read_files(run.output_directory))
+    expected = group.read_commits("a")
+    record_path = get_run_directory(group.get_directory("a")) / "record.json"
+    record = record_path.read_bytes()
+    shutil.rmtree(run.output_directory)
+    write_mixed_copy(run.output_directory, moments, random.Random(seed))
+    record_path.write_bytes(record)  # Without any copy of it, the workers would name it.
+
+    group.start_workers(stages)
+    for name in stages:
+        group.wait_for_step(name, len(expected) + 2, run_count=2)
+        assert group.read_commits(name)[:len(expected)] == expected
+
+
+def test_files_of_several_moments_yield_one_run(run):
     run.configure([], {**ALL_SNAPSHOTS, "model.layers_per_stage": [1], "training.steps": 12})
     original = run.directory / "original"
     commits_by_run, moments = [], []
-
-    def add_moment():
-        moments.append({path.relative_to(original): path.read_bytes()
-                        for path in original.rglob("*") if path.is_file()})
-
     for fork_step, seed in [(None, 1), (10, 2), (5, 3)]:
         if fork_step:
             fork_directory(original, fork_step, {"training.seed": seed, "training.steps": 12})
-            add_moment()
+            moments.append(read_files(original))
         commits_by_run.append(train_commits(run, "original"))
-        add_moment()
+        moments.append(read_files(original))
     run_names = [path.name for path in list_run_directories(original)]
     resumed_count = 0
     for seed in range(30):
         generator = random.Random(seed)
         directory = run.directory / f"copy{seed}"
         candidates = generator.sample(moments, generator.randint(2, len(moments)))
-        for name in sorted(set().union(*candidates)):
-            if (content := generator.choice(candidates).get(name)) is not None:
-                (directory / name).parent.mkdir(parents=True, exist_ok=True)
-                (directory / name).write_bytes(content)
+        write_mixed_copy(directory, candidates, generator)
         # The run is the newest of which the copy has any file.
         expected = commits_by_run[max(run_names.index(path.name)
                                       for path in directory.glob("**/runs/*"))]
