@@ -2,6 +2,7 @@
 
 import json
 import re
+import signal
 
 import pytest
 from launched_run import ENDLESS_RUN, TIMEOUT_SECONDS, check_success, run_farpipe, wait_until
@@ -15,7 +16,7 @@ def list_steps(cluster, name):
     return {int(re.match(r"step(\d+)", path.name)[1]) for path in cluster.list_checkpoints(name)}
 
 
-def test_lease_of_a_killed_fork_expires(run, machines):  # noqa: F811
+def test_lease_of_a_suspended_fork_expires_and_the_fork_is_refused(run, machines):  # noqa: F811
     machines.configure(FEW_CHECKPOINTS)
     machines.start_workers("a0", "a0x", "a1", "a1x", "a1y")
     machines.wait_for_step("a1y", 5)
@@ -27,10 +28,14 @@ def test_lease_of_a_killed_fork_expires(run, machines):  # noqa: F811
                              run.directory / "fork.log")
     wait_until(lambda: len(list_steps(machines, "a0")) > 10, "the run commits under the lease",
                [fork])
-    fork.kill()
+    fork.send_signal(signal.SIGSTOP)
     steps = list_steps(machines, "a0")
     wait_until(lambda: not steps & list_steps(machines, "a0"), "the lease expires")
-    machines.wait_for_status("a0", lambda status: not status["forks"])
+    fork.send_signal(signal.SIGCONT)
+    assert fork.wait(TIMEOUT_SECONDS) == 1
+    assert "the lease on retention has expired" in (run.directory / "fork.log").read_text()
+    status = check_success(machines.run_client("status", machines.get_address("a0"), "--json"))
+    assert not json.loads(status.stdout)["forks"]
 
 
 def test_export_keeps_its_step_during_the_download(run, machines):  # noqa: F811
