@@ -41,7 +41,10 @@ The first epoch of the grown source permutes the earlier source's remaining rows
 again before it ends. A source that lost files is read from its start, and `fork` says so: excluding the read windows of a permutation would need their
 enumeration.
 
-## A wrong guess
+## Wrong guesses
+
+The partial blocks were first read through the verified path, which reads a whole block. With 4,000 files of 4 tokens in one block, that was 16M reads, and a new
+worker did not open its data within the test's 40 s. They are now read directly.
 
 The first version recorded a stopped run's new list only at its next start. That start then matched the parent's list, and said that it ignored the
 file which it went on to read. `fork` now stores the list, and a start tries the largest list first.

@@ -113,7 +113,7 @@ Digest TokenStream::ComputeRangeDigest(int64_t start, int64_t end) const {
       digests.push_back(block_digests_[start / kBlockTokens]);
     } else {
       std::vector<int32_t> tokens(size);
-      ReadTokens(start, tokens);
+      files().ReadTokens(start, tokens);
       digests.push_back(ComputeVectorDigest(tokens));
     }
     start += size;

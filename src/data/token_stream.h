@@ -31,7 +31,7 @@ class TokenStream {
   // Copies the tokens from `position` onward. Throws Error, naming the file, if they have changed.
   void ReadTokens(int64_t position, std::span<int32_t> output) const;
 
-  // Only for a stream of files.
+  // These two are only for a stream of files.
   const ShardSequence& files() const { return files_.value(); }
   // Covers the tokens from `start` up to `end`, cut at the boundaries of this stream's blocks. For
   // a `start` of 0, that is the digest() of a stream of those tokens.

@@ -140,7 +140,7 @@ void RunJoiner::OnLateData() {
 bool RunJoiner::HasUnknownData(const Hello& hello) const {
   const std::optional<Digest>& digest = services_.transport.GetRunIdentity().data_digest;
   if (HasStoredRun() || has_joined_ || !data_loader_.dataset() || !digest ||
-      !hello.join_state.has_history || !hello.run.data_digest) {
+      !(hello.join_state.has_history || hello.join_state.is_running) || !hello.run.data_digest) {
     return false;
   }
   return std::ranges::none_of(hello.run.ListRuns(),

@@ -201,3 +201,17 @@ def test_live_fork_reads_the_added_file(run, corpus):
     group.start("c", 0)
     group.wait_for_log("c", f"ignoring {added_path}, which")
     group.wait_for_step("c", len(group.read_commits("b")) + 5)
+
+
+def test_list_of_many_files_reaches_a_new_worker(run, corpus):
+    for index in range(4000):
+        write_shard(corpus / f"train_{index:05}{'x' * 230}.bin", [index % 61, index // 61 % 61] * 2)
+    group = FixedAddressGroup(run, {**SHARDED, **ENDLESS_RUN, **FIXED_STAGES})
+    group.start_workers({"a": 0, "b": 1})
+    wait_until(lambda: any(path.stat().st_size > 1 << 20
+                           for path in group.get_directory("b").glob("inputs/" + "?" * 32)),
+               "b has a list that is larger than a frame's header")
+    group.kill("a")
+    write_corpus_file(run, "train_2.bin", 2)
+    group.start("c", 0, join="b")
+    group.wait_for_step("c", len(group.read_commits("b")) + 10)

@@ -2,54 +2,27 @@
 
 import json
 import shutil
+import tarfile
 
 import pytest
+import released_tokenizers
 from fork_helpers import ALL_SNAPSHOTS, fork_directory, train_commits
-from launched_run import (ENDLESS_RUN, FIXED_STAGES, VOCAB_SIZE, check_success, generate_tokens,
-                          run_farpipe, wait_until, write_shard)
+from launched_run import ENDLESS_RUN, FIXED_STAGES, check_success, run_farpipe, wait_until
+from tokenizer_corpora import CHAT_TEMPLATE, write_chat_corpus, write_text_corpus
 from worker_cluster import FixedAddressGroup
 
-SPECIAL_TOKENS = ["<|endoftext|>", "<|im_start|>", "<|im_end|>"]
-CHAT_TEMPLATE = "{% for m in messages %}<|im_start|>{{ m.content }}<|im_end|>{% endfor %}"
 TEXT_EXPORT = {"chat_template": None, "eos_token_id": 0}
 CHAT_EXPORT = {"chat_template": CHAT_TEMPLATE, "eos_token_id": 2}
 
 
-def write_corpus(directory, seed, end_token_id, settings):
-    """Writes what `prepare` would, and returns the [data] settings."""
-    directory.mkdir()
-    pieces = SPECIAL_TOKENS + [chr(code) for code in range(64, 61 + VOCAB_SIZE)]
-    files = {
-        "tokenizer.json": {
-            "version": "1.0", "decoder": {"type": "Fuse"},
-            "added_tokens": [{"id": index, "content": token, "special": True, "single_word": False,
-                              "lstrip": False, "rstrip": False, "normalized": False}
-                             for index, token in enumerate(SPECIAL_TOKENS)],
-            "model": {"type": "BPE", "merges": [],
-                      "vocab": {piece: index for index, piece in enumerate(pieces)}}},
-        "tokenizer_config.json": {"tokenizer_class": "PreTrainedTokenizerFast",
-                                  "eos_token": SPECIAL_TOKENS[end_token_id], **settings}}
-    (directory / "tokenizer_source").mkdir()
-    for name, content in files.items():
-        for parent in (directory, directory / "tokenizer_source"):
-            (parent / name).write_text(json.dumps(content))
-    (directory / "document_tokens.json").write_text(json.dumps(
-        {"start_token_id": -1, "end_token_id": end_token_id,
-         "parses_special_tokens": bool(settings)}))
-    write_shard(directory / "train.bin", generate_tokens(5000, seed))
-    write_shard(directory / "val.bin", generate_tokens(500, seed + 1))
-    return {"data.train": [str(directory / "train.bin")],
-            "data.validation": [str(directory / "val.bin")]}
-
-
 @pytest.fixture
 def text(run):
-    return write_corpus(run.directory / "text", 10, 0, {})
+    return write_text_corpus(run.directory)
 
 
 @pytest.fixture
 def chats(run):
-    return write_corpus(run.directory / "chats", 20, 2, {"chat_template": CHAT_TEMPLATE})
+    return write_chat_corpus(run.directory)
 
 
 @pytest.fixture
@@ -177,3 +150,25 @@ def test_export_names_a_lost_tokenizer(run, text, chats, damage):
     train_commits(run)
     (run.directory / "chats").rename(run.directory / "moved")
     assert describe_export(run, directory) == CHAT_EXPORT
+
+
+@pytest.mark.parametrize("is_data_worker_late", [False, True])
+def test_stale_record_of_release_031_is_replaced(run, chats, is_data_worker_late):
+    group = FixedAddressGroup(run, {**chats, **released_tokenizers.SETTINGS})
+    with tarfile.open(released_tokenizers.ARCHIVE_PATH) as archive:
+        archive.extractall(run.directory)
+    east, west = map(group.get_directory, "ab")
+    (run.directory / "chats").rename(run.directory / "moved")
+    assert "may lack a chat template" in check_success(run_export(run, west)).stderr
+    assert describe_export(run, west, east) == CHAT_EXPORT
+    assert describe_export(run, east, "--step", 10) == TEXT_EXPORT
+    (run.directory / "moved").rename(run.directory / "chats")
+    if is_data_worker_late:
+        group.start_paused({"b": 1}, site="west", join="ab")
+        wait_until((west / "inputs/converted").exists, "b has converted its record")
+        group.stop_workers("b")
+    released_tokenizers.start_workers(group)
+    assert group.wait_for_exit() == [0, 0]
+    assert describe_export(run, west) == CHAT_EXPORT
+    assert describe_export(run, west, "--step", 10) == TEXT_EXPORT
+    assert list(west.glob("inputs/files-*"))

@@ -254,7 +254,8 @@ def test_record_that_starts_after_a_fork_loses_no_chat_template(tmp_path, source
     if not has_weights:
         arguments = [shutil.copytree(tmp_path / "run", tmp_path / "other")]
         shutil.rmtree(tmp_path / "chat")
-    shutil.rmtree(tmp_path / "run/tokenizer")  # As on a worker that joins the fork.
+    for name in ("tokenizer", "inputs"):  # As on a worker that joins the fork.
+        shutil.rmtree(tmp_path / "run" / name)
     check_success(run_farpipe("train", tmp_path / "run.toml", "--output", tmp_path / "run"))
     export = export_model(tmp_path / "run", tmp_path / "export", *arguments)
     assert "chat_template" in json.loads((export / "tokenizer_config.json").read_text())

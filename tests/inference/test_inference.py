@@ -53,11 +53,12 @@ def test_export_is_no_more_readable_than_the_checkpoints(snapshot_export):
             for path in [snapshot_export, *snapshot_export.iterdir()]} == {0}
 
 
-def test_errors_name_what_is_available(directory, commits):
+def test_errors_name_what_is_available(directory, commits, tmp_path):
     check_error(run_farpipe("evaluate", directory / "main", "--step", 3),
                 "[5, 10, 20, 25, 30, 35, 39, 40]")
     check_error(run_farpipe("evaluate", directory / "main/state"), "--data")
-    check_error(run_farpipe("generate", directory / "main/state"), "--tokenizer")
+    state_copy = shutil.copytree(directory / "main/state", tmp_path / "state")
+    check_error(run_farpipe("generate", state_copy), "--tokenizer")
     check_error(run_farpipe("generate", directory / "main", "--temperature", "nan"), "temperature")
     check_error(run_farpipe("evaluate", directory / "corpus"), "neither the output directory")
 
