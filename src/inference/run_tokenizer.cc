@@ -4,6 +4,16 @@
 #include "stage/run_inputs.h"
 
 namespace farpipe {
+namespace {
+
+void PrintTemplateWarning(std::string_view author) {
+  fmt::print(stderr,
+             "farpipe: warning: the tokenizer may lack a chat template, because it was recorded by "
+             "{}. Add the state directories of the other workers\n",
+             author);
+}
+
+}  // namespace
 
 TokenizerCollector::TokenizerCollector(std::vector<CheckpointSource> sources)
     : sources_(std::move(sources)) {
@@ -41,9 +51,10 @@ StepTokenizer TokenizerCollector::FindTokenizer(
     DataTokenizer of_data = identify_from_data();
     RestoreTokenizerObject(of_data, record_);
     run = FindRunTokenizer(record_, run_key);
-    if (!any.tokenizer.file && of_data.FindDigest() && (run.is_intact || !run.reference)) {
-      return {std::move(of_data)};
-    }
+    // Release 0.1.0 recorded no tokenizer, and its run may have been forked since.
+    const bool is_unrecorded =
+        any.tokenizer.file ? !run.reference && !may_lack_template : !run.reference || run.is_intact;
+    if (is_unrecorded && of_data.FindDigest()) return {std::move(of_data)};
   }
   if (!run.is_intact && (run.reference || any.reference)) {
     const std::optional<Digest> digest = any.tokenizer.FindDigest();
@@ -59,12 +70,12 @@ StepTokenizer TokenizerCollector::FindTokenizer(
   if (!run.tokenizer.file) return {any.reference ? any.tokenizer : run.tokenizer};
   if (run.coverage == TokenizerCoverage::kPartial) {
     CompleteFromLegacyRecord(record_, *run.tokenizer.file);
+    if (ReadChatTemplates(*run.tokenizer.file).empty()) {
+      PrintTemplateWarning("a worker without the settings of the earlier runs or initial weights");
+    }
   } else if (run.coverage == TokenizerCoverage::kStale &&
              !step.definition.origin.fork.source_positions.empty()) {
-    fmt::print(stderr,
-               "farpipe: warning: an earlier release recorded this tokenizer before a fork changed "
-               "the data, so it may lack a chat template. To be sure, add the state directory of a "
-               "worker that had the token files\n");
+    PrintTemplateWarning("an earlier release before a fork changed the data");
   }
   return {std::move(run.tokenizer)};
 }

@@ -138,13 +138,18 @@ void RunJoiner::OnLateData() {
 }
 
 bool RunJoiner::HasUnknownData(const Hello& hello) const {
-  const std::optional<Digest>& digest = services_.transport.GetRunIdentity().data_digest;
-  if (HasStoredRun() || has_joined_ || !data_loader_.dataset() || !digest ||
-      !(hello.join_state.has_history || hello.join_state.is_running) || !hello.run.data_digest) {
+  const RunIdentity& local = services_.transport.GetRunIdentity();
+  const JoinState& peer = hello.join_state;
+  // Opening the data of a fork has verified it.
+  if (has_joined_ || !waiting_for_.empty() || !data_loader_.dataset() || !local.data_digest ||
+      !local.history.empty() || services_.options.stage > 0 || !hello.run.data_digest ||
+      !(peer.has_history || peer.is_running)) {
     return false;
   }
+  const Digest digest = data_loader_.dataset()->digest();
+  if (HasStoredRun()) return digest != local.data_digest;
   return std::ranges::none_of(hello.run.ListRuns(),
-                              [&](const RunRecord& run) { return HasData(run, *digest); });
+                              [&](const RunRecord& run) { return HasData(run, digest); });
 }
 
 Task<> RunJoiner::OpenPeerFiles(Digest data_digest) {
@@ -152,7 +157,12 @@ Task<> RunJoiner::OpenPeerFiles(Digest data_digest) {
   is_opening_peer_files_ = false;
   if (services_.exit.HasBegun()) co_return;
   RunIdentity run = services_.transport.GetRunIdentity();
-  run.data_digest = data_loader_.dataset()->digest();
+  const Digest digest = data_loader_.dataset()->digest();
+  if (HasStoredRun()) {
+    if (digest == run.data_digest) selector_.SetArgumentError("");  // See AddDataDigest.
+    co_return;
+  }
+  run.data_digest = digest;
   services_.transport.AcceptSessions(std::move(run));
 }
 

@@ -48,7 +48,8 @@ class RunJoiner {
   Task<> OpenData();
   // Adds the digest of the worker's data to `run`, unless that is a stored run with other data.
   void AddDataDigest(RunIdentity& run);
-  // Whether the worker is new, and has opened data that no run of the history in `hello` has.
+  // Whether the worker has opened other data than that of its stored run or, if it is new, of the
+  // runs in `hello`.
   bool HasUnknownData(const Hello& hello) const;
   Task<> OpenPeerFiles(Digest data_digest);
   void DialJoinAddresses();

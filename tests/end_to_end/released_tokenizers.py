@@ -1,4 +1,4 @@
-"""Two workers of release 0.3.1 after a fork from text to chats, in fixtures/tokenizers-0.3.1.tar.xz.
+"""Two workers of release 0.3.1 after a fork from text to chats, in ARCHIVE_PATH.
 
 Run this file as released_runs.py describes. The fork starts at step 10 and ends at step 20. Worker
 b has no token files, so its record of the tokenizer is that from before the fork.

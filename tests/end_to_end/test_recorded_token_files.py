@@ -188,6 +188,21 @@ def test_new_and_restarted_workers_ignore_an_added_file(run, corpus, stage, is_c
     assert commits == run.compute_reference_commits(len(commits))
 
 
+def test_worker_without_a_list_waits_for_that_of_a_peer(run, corpus):
+    group = FixedAddressGroup(run, {**SHARDED, **ENDLESS_RUN, **FIXED_STAGES})
+    group.start_workers({"a": 0, "b": 1})
+    group.wait_for_step("b", 5)
+    wait_until(lambda: len(list(group.get_directory("b").glob("inputs/*"))) == 5,
+               "b has the tokenizer's record and the list")
+    group.kill("a", "b")
+    remove_file_lists(group.get_directory("a"))
+    write_corpus_file(run, "train_2.bin", 2)
+    group.start("a", 0, join="b")
+    group.wait_for_log("a", "Asking the other workers")
+    group.start("b", 1, join="a")
+    group.wait_for_step("a", len(group.read_commits("a")) + 10)
+
+
 def test_live_fork_reads_the_added_file(run, corpus):
     group = FixedAddressGroup(run, {**SHARDED, **ENDLESS_RUN, **FIXED_STAGES, **ALL_SNAPSHOTS})
     group.start_workers({"a": 0, "b": 1})
