@@ -183,6 +183,7 @@ add noise. `test_pytorch_reference.py` is the test of the requirement that gradi
 | test | old check | new check | independent review |
 | --- | --- | --- | --- |
 | `test_errors_name_what_is_available` | `generate` on `state/` of `train` lacks the tokenizer | It now finds the one beside `state/`, so the test uses a copy of `state/` elsewhere. Same assertion | |
+| `test_template_outlasts_every_machine` | Exit status 0 | The test kills the only holders of the first snapshots, for which the status is now 5. It accepts both, and requires the last line to name both sites. Same exports | |
 | `test_damaged_tokenizer_copy_is_repaired` | Damages `tokenizer/record`, or removes it to imitate 0.3.0 | Damages the object in `inputs/`, or removes `inputs/`. Same assertions | |
 | `test_fork_adopts_an_added_token_of_the_recorded_settings`, `test_run_never_takes_another_tokenizer`, `test_evaluate_refuses_replaced_validation_data`, `test_record_that_starts_after_a_fork_loses_no_chat_template`, `test_workers_without_a_stage_refuse_the_data_of_another_tokenizer` | Remove `tokenizer/`, its `record` or `data_sources/` to imitate an earlier release or a missing record | Remove `inputs/` too. Same assertions | |
 

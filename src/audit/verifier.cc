@@ -4,6 +4,7 @@
 #include <nlohmann/json.hpp>
 #include <sstream>
 
+#include "data/input_record.h"
 #include "kernels/thread_pool.h"
 #include "stage/state_format.h"
 #include "store/event_log.h"
@@ -234,6 +235,15 @@ class Verifier {
     }
   }
 
+  // A named object that is absent may still be on its way.
+  void VerifyInputs(const Path& directory) {
+    for (const InputReference& reference : ListInputReferences(directory)) {
+      const Path path = GetInputObjectPath(directory, reference.digest);
+      if (!file_system_.Exists(path) || ReadInputObject(directory, reference.digest)) continue;
+      violations_.Add("{} is damaged: it does not have the digest in its name", path.string());
+    }
+  }
+
   VerificationReport Finish(bool has_all_workers) {
     for (const CommitRecord& record : commits_) CheckRecord(record);
     for (const auto& [path, text] : reports_) CheckReport(path, text, has_all_workers);
@@ -383,6 +393,9 @@ VerificationReport VerifyNewestRun(FileSystem& file_system, const std::vector<Pa
     }
     verifier.VerifyAbandonedPins(readers.at(worker));
   });
+  std::set<Path> input_directories(directories.begin(), directories.end());
+  input_directories.insert(workers.begin(), workers.end());
+  for (const Path& directory : input_directories) verifier.VerifyInputs(directory);
   return verifier.Finish(has_all_workers);
 }
 

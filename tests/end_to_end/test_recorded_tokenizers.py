@@ -60,9 +60,11 @@ def flip_bit(path):
 
 
 def finish_run(group, name):
-    """Ends the run a few steps later."""
+    """Ends the run a few steps later, and returns the exit statuses."""
     group.fork(name, {"training.steps": len(group.read_commits(name)) + 300})
-    assert set(group.wait_for_exit()) == {0}
+    statuses = set(group.wait_for_exit())
+    assert "The final step is in each of the sites east, west." in group.read_log(name)
+    return statuses
 
 
 @pytest.mark.sanitized
@@ -85,7 +87,7 @@ def test_site_that_missed_the_fork_gets_the_template(run, group, chats):
     group.wait_for_step("a", step + 5)
     group.start("b", 1, site="west")
     group.wait_for_step("b", step + 5)
-    finish_run(group, "a")
+    assert finish_run(group, "a") == {0}
     assert describe_export(run, group.get_directory("b")) == CHAT_EXPORT
 
 
@@ -108,7 +110,7 @@ def test_template_outlasts_every_machine(run, group, text, chats):
         group.wait_for_step(name, len(group.read_commits("a")) + 10)
         wait_until(lambda: find_chat_object(group.get_directory(name)), f"{name} has the template")
     group.kill("a", "b")
-    finish_run(group, "c")
+    assert finish_run(group, "c") <= {0, 5}  # The first snapshots may have left with a and b.
     for name in "cd":
         assert describe_export(run, group.get_directory(name)) == CHAT_EXPORT
 
@@ -136,6 +138,8 @@ def test_export_names_a_lost_tokenizer(run, text, chats, damage):
     path = find_chat_object(directory)
     if damage == "flipped_bit":
         flip_bit(path)
+        result = run_farpipe("verify", directory)
+        assert result.returncode == 1 and path.name in result.stdout + result.stderr
     elif damage == "no_object":
         path.unlink()
     else:
