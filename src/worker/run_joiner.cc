@@ -255,9 +255,15 @@ void RunJoiner::StartFork(const RunHistory& history) {
   if (!selector_.AcceptsFork(current, run)) {
     throw Error("worker {} has another run", services_.options.name);
   }
-  RecordRequestedFork(services_.options.state_directory, run);
-  services_.exit.RestartInRun({.history = history, .has_unchecked_arguments = !has_joined_},
-                              "Switching to a fork.");
+  const WorkerOptions& options = services_.options;
+  const Time write_time = GetMonotonicTime();
+  RecordRequestedFork(options.state_directory, run);
+  // The client needs this write, but the restart must not wait for further ones.
+  const bool has_hung_disk = GetMonotonicTime() - write_time >
+                             std::chrono::milliseconds(options.config.runtime.disk_timeout_ms);
+  services_.exit.RestartInRun(
+      {.history = history, .has_hung_disk = has_hung_disk, .has_unchecked_arguments = !has_joined_},
+      "Switching to a fork.");
 }
 
 void RunJoiner::FillStatus(StatusReport& status) const {

@@ -76,3 +76,16 @@ def test_fork_without_a_retired_worker_keeps_the_settings_of_the_file(run):
     group.fork_paused({"a": None}, {}, run.config_path, "--fork-at", 5, "--force")
     definition = str(read_runs(group.get_directory("a"))[-1]["definition"])
     assert "training.steps = 2000000" in definition, "the fork lacks the file's training.steps"
+
+
+def test_worker_that_records_a_fork_slowly_rejoins_without_its_disk(run, faults):
+    group = FixedAddressGroup(run, {**ENDLESS_RUN, **ALL_SNAPSHOTS, "model.layers_per_stage": [1],
+                                    "runtime.disk_timeout_ms": 1000})
+    group.start("a", 0)
+    group.wait_for_step("a", 10)
+    faults.set_rules("sync /record.json delay 1200", "write commits.jsonl block 1")
+    run.start_process(["fork", group.get_address("a"), *group.secret_option, "--fork-at", 5,
+                       "--set=optimizer.learning_rate=0.001"], run.directory / "fork.log")
+    wait_until(lambda: group.read_log("a").count("Joined run") == 2, "a joins the fork")
+    faults.set_rules()
+    group.wait_for_step("a", 10, run_count=2)
