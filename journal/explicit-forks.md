@@ -15,7 +15,7 @@ That guess caused 28 of 81 fork bugs. F121 and F126 needed opposite answers to c
 | Two forks at the last commit, with no step between them | The second abandons the first, and must name its changes; it builds on the first | It builds on the first. Otherwise the result on a running cluster would depend on whether a step had committed in between |
 | A running `train` | A request through a file or a socket; a refusal | A refusal. `train` has no server, and stopping it loses nothing |
 | A stopped worker's state directory | Fork it, and let the peers follow; a refusal | A refusal, because the others may have later commits or forks (F109) |
-| How many paused workers? | One per stage; a majority; all | A majority, counting only those with checkpoints, because two majorities share a worker. Without `--fork-at` all, because a minority can commit alone |
+| How many paused workers, or restarted ones that have not reached every stage? | One per stage; a majority; all | A majority, counting only those with checkpoints, because two majorities share a worker. Without `--fork-at` all, because a minority can commit alone |
 | The commit point in a directory | A manifest; the first record | The first record in any state directory. A start takes the longest history, and writes the other records before it computes |
 | Where does `--output` put the checkpoints? | A third kind of directory; that of `train` | That of `train`, which every reader knows. The first `launch` renames it to that of its first worker, and the others fetch from it as wiped workers do |
 

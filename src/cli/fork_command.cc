@@ -147,7 +147,7 @@ void AddForkCommand(CLI::App& app) {
       ->type_name("DIR")
       ->check([](const std::string& path) { return path.empty() ? "must name a directory" : ""; });
   command.add_flag("--force", request.is_forced,
-                   "Repeats a fork that has taken effect, or forks a minority of paused workers");
+                   "Repeats a fork that has taken effect, or forks a minority that may be stale");
   command.add_flag("--dry-run", request.is_dry_run,
                    "Checks and describes the fork, and changes nothing");
   command.callback([options] {

@@ -123,19 +123,15 @@ class ClusterFork {
     return !result_.absent_workers.empty() && std::ranges::none_of(contacts_, is_current);
   }
 
-  // Two majorities share a worker, so a second fork of paused workers always extends the first.
+  // Two majorities share a worker, so a second fork of such workers always extends the first.
   // An empty replacement knows only what its peers have told it, and does not count.
   void CheckHistoryIsKnown() const {
-    const bool has_paused_worker = std::ranges::any_of(contacts_, [](const auto& contact) {
-      return std::ranges::count(contact.status.run.workers, kPausedState, &WorkerStatus::state) > 0;
-    });
-    if (!has_paused_worker || !MayBeStale() || request_.is_forced ||
-        holder_count_ > std::ssize(result_.absent_workers)) {
+    if (!MayBeStale() || request_.is_forced || holder_count_ > std::ssize(result_.absent_workers)) {
       return;
     }
     throw Error(
         "only {} of the workers that answer hold checkpoints of the run, and {} may have a later "
-        "fork, so this one could split the run. Start more workers with --paused. If those are "
+        "fork, so this one could split the run. Name or start more workers. If those are "
         "retired, add --force and --fork-at STEP; the last commit here is step {}",
         holder_count_, fmt::join(result_.absent_workers, ", "), last_step_);
   }

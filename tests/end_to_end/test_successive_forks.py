@@ -225,6 +225,7 @@ def test_fork_through_a_restarted_isolated_worker_does_not_roll_back(run):
     group.start("a", 0)
     wait_until(lambda: json.loads(group.query("status", "a", "--json").stdout or "{}").get(
         "workers"), "the status of a lists a worker")
+    assert "could split the run" in group.query("fork", "a", "--fork-at=10").stderr
     result = group.query("fork", "a", "--set=optimizer.learning_rate=0.002")
     for process in paused_processes:
         process.send_signal(signal.SIGCONT)
