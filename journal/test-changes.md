@@ -232,7 +232,7 @@ Tests that only have new paths, or `farpipe fork` in place of `--fork-at`, are n
 | --- | --- | --- | --- |
 | `test_backup_of_an_earlier_fork_is_refused_unchanged`, `test_a_backup_over_a_forked_worker_ends_only_that_worker`, `test_train_refuses_a_backup_over_its_fork`, `test_backup_of_an_abandoned_fork_is_refused_without_its_parents`, `test_backup_updated_after_a_rollback_does_not_yield_the_abandoned_line` | A mixed directory is refused unchanged | It yields the newest run's digests. Refusal is required of conflicting records, of a missing one, and of a mixed directory of 0.3.1 | |
 | `test_a_fork_resumes_with_both_records_of_its_history_damaged` | An expected failure | `test_a_fork_resumes_with_every_copy_of_a_record_damaged` requires the same commits and records | |
-| `test_a_newer_format_is_refused_unchanged` | Version 2 of `metadata` and of `forks.json` | Version 3 of `metadata`. `RunDirectoryTest` has that of a record | |
+| `test_a_newer_format_is_refused_unchanged`, `StoreTest.RefusesANewerFormatWithTheDiskUnchanged` | Version 2 of `metadata` and of `forks.json` | Version 3 of `metadata`. `RunDirectoryTest` has that of a record | |
 | `test_fork_is_refused_if_parents_is_on_another_mount` | The refusal | Removed: a fork moves no file | |
 | `test_interrupted_rollback_does_not_depend_on_parents`, `test_an_interrupted_undo_of_a_rollback_keeps_the_pins` | Kills during a switch, and removes `parents/` | Kills at four writes of the fork and of its first start. The pins' digests are checked as before, and the first also compares the commits and the curve | |
 | The removal of `parents/` in `test_fork_history.py` and `test_released_rollbacks.py` | The run needs nothing in it | Dropped: `runs/` must not be removed, and retention frees the space | |

@@ -117,28 +117,6 @@ RunHistory AlignInventories(std::vector<CheckpointInventory>& inventories) {
   return history;
 }
 
-std::map<Step, RunCommit> ListAbandonedPins(const std::vector<CheckpointInventory>& inventories) {
-  std::set<Digest> digests;
-  std::map<Step, RunCommit> pins;
-  for (const CheckpointInventory& inventory : inventories) {
-    for (const StateInfo& state : inventory.states) digests.insert(state.digest);
-    for (const RunCommit& commit : inventory.parent_commits) {
-      if (!commit.is_pinned || IsInLine(inventory.history, commit.run_index, commit.record.step)) {
-        continue;
-      }
-      RunCommit& newest = pins.try_emplace(commit.record.step, commit).first->second;
-      if (commit.run_index > newest.run_index) newest = commit;
-    }
-  }
-  const auto is_held = [&](Digest digest) { return digests.contains(digest); };
-  for (const CheckpointInventory& inventory : inventories) {
-    for (const CommitRecord& record : inventory.commits) {
-      if (std::ranges::any_of(record.state_digests, is_held)) pins.erase(record.step);
-    }
-  }
-  return pins;
-}
-
 SharedBytes AnswerCheckpointQuery(const StoreReader& reader, const CheckpointQuery& query,
                                   const std::function<void()>& report_progress) {
   if (!query.state) return SharedBytes(Serialize(ReadInventory(reader)));

@@ -48,10 +48,6 @@ void MergeRunHistory(RunHistory& newest, const RunHistory& other);
 // commits that this fork has abandoned become parent commits. Throws Error for rival forks.
 RunHistory AlignInventories(std::vector<CheckpointInventory>& inventories);
 
-// Returns, by step, the pinned commits that a rollback has abandoned, except for the steps of which
-// the current line retains a checkpoint. `inventories` are aligned.
-std::map<Step, RunCommit> ListAbandonedPins(const std::vector<CheckpointInventory>& inventories);
-
 // Returns the state's bytes or a serialized CheckpointInventory. Blocks on the disk. Throws Error
 // if the state is damaged or was deleted.
 SharedBytes AnswerCheckpointQuery(const StoreReader& reader, const CheckpointQuery& query,
