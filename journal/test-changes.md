@@ -206,6 +206,8 @@ add noise. `test_pytorch_reference.py` is the test of the requirement that gradi
 | `VerifierTest.AnUnusedGradientOfAWorkerThatEndedIsANote`, now `AnUnusedGradientIsANoteUnlessTheLogsImplicateTheUsedOne` | An unused result of a worker that continues is a violation | It is a note, as `test_verify_accepts_an_unused_gradient_of_a_worker_that_continues` requires (H14). **This is weaker:** the two tests contradicted each other. New: it is a violation if a second worker has the unused result | pending |
 | `test_damaged_files.py`, `test_old_commit_records.py` | `damage_record` | `lose_record` also removes `commits.backup`, so that the same paths run. The assertions are unchanged | pending |
 | `test_verify_accepts_a_pending_log_append` | Waited for 3 more lines, or 4 s | Waits for the 3 lines | pending |
+| `test_finished_workers_report_and_then_mirror_a_new_pin`, `test_marker_of_release_030_names_no_site`, `test_emptied_site_does_not_accept_a_finished_marker_after_a_restart` | A worker whose last line warns against releasing a site exits with 0 | It exits with 5 (M203). The checks of that line are unchanged | pending |
+| The simulator's `SafetyChecker`, and `RandomMirrorTest` | Any disk with the state is a copy. A named step is exempt | Only a disk whose log is near that step is one (M202). The exemption also needs status 5 | pending |
 
 ### Imports, exports and plans
 

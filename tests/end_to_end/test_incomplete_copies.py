@@ -43,7 +43,8 @@ def test_emptied_site_does_not_accept_a_finished_marker_after_a_restart(run, mac
     for name in ("b0", "a0"):
         machines.retire_worker(name)
     machines.start_workers("b0", "a0")
-    wait_until(lambda: machines.processes["a0"].poll() == 0, "a0 exits")
+    wait_until(lambda: machines.processes["a0"].poll() == test_mirroring.UNMIRRORED_EXIT_STATUS,
+               "a0 exits")
     assert not (get_run_directory(run.get_worker_directory("b0")) / "finished").exists()
     assert machines.processes["b0"].poll() is None
     assert "lacks the `finished` marker" in read_log(run, "a0").splitlines()[-1]
@@ -59,7 +60,7 @@ def test_marker_of_release_030_names_no_site(run, machines):
     path = get_run_directory(run.get_worker_directory("c2")) / "finished"
     path.write_text(path.read_text().splitlines()[0] + "\n")  # 0.3.0 wrote only the run ID.
     machines.start_workers("c2")
-    machines.wait_for_exits()
+    machines.wait_for_exits(test_mirroring.UNMIRRORED_EXIT_STATUS)
     assert "Export it before releasing any site" in read_log(run, "c2").splitlines()[-1]
 
 

@@ -5,7 +5,7 @@ import re
 from fork_helpers import ALL_SNAPSHOTS, WorkerGroup, list_pins
 from launched_run import (ENDLESS_RUN, FIXED_STAGES, check_success, read_json_lines, run_farpipe,
                           wait_until)
-from test_mirroring import machines  # noqa: F401
+from test_mirroring import UNMIRRORED_EXIT_STATUS, machines  # noqa: F401
 
 SLOW_DELETION = "unlink step000000003-stage0 delay 3000"
 
@@ -45,12 +45,13 @@ def test_finished_workers_report_and_then_mirror_a_new_pin(run, machines):  # no
     machines.wait_for_exits()
     check_success(run_farpipe("pin", run.get_worker_directory("a0x"), "--step", 7))
 
-    def restart_workers(*restarted_names):
+    def restart_workers(*restarted_names, exit_code=0):
         machines.start_workers(*restarted_names)
-        machines.wait_for_exits()
+        machines.wait_for_exits(exit_code)
         return (run.directory / "a0x.log").read_text().splitlines()[-1]
 
-    assert "Step 7 was pinned after the end" in restart_workers("a0x")
+    last_line = restart_workers("a0x", exit_code=UNMIRRORED_EXIT_STATUS)
+    assert "Step 7 was pinned after the end" in last_line
     assert "Step 7" not in restart_workers(*names)
     for site in "ab":
         machines.export_step([name for name in names if name[0] == site], 7)

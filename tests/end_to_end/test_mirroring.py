@@ -9,6 +9,8 @@ from disk_faults import DiskFaults
 from launched_run import (ENDLESS_RUN, FIXED_STAGES, VOCAB_SIZE, check_success, create_workers,
                           read_json_lines, run_farpipe, wait_until)
 
+UNMIRRORED_EXIT_STATUS = 5
+
 
 class Machines:
     """Worker "b1x" is in site b and hosts stage 1. Each worker is a machine of its own."""
@@ -49,9 +51,9 @@ class Machines:
         self.processes[name].terminate()
         self.processes.pop(name).wait()
 
-    def wait_for_exits(self):
+    def wait_for_exits(self, exit_code=0):
         wait_until(lambda: None not in self.list_exit_codes(), "the workers exit")
-        assert self.list_exit_codes() == {0}
+        assert self.list_exit_codes() == {exit_code}
         self.processes.clear()
 
     def list_exit_codes(self):

@@ -2,15 +2,7 @@
 
 import shutil
 
-from launched_run import wait_until
-from test_mirroring import machines  # noqa: F401
-
-UNMIRRORED_EXIT_STATUS = 5
-
-
-def wait_for_exit_codes(cluster):
-    wait_until(lambda: None not in cluster.list_exit_codes(), "the workers exit")
-    return cluster.list_exit_codes()
+from test_mirroring import UNMIRRORED_EXIT_STATUS, machines  # noqa: F401
 
 
 def test_exit_status_is_5_until_the_absent_site_has_the_final_step(run, machines):  # noqa: F811
@@ -20,16 +12,16 @@ def test_exit_status_is_5_until_the_absent_site_has_the_final_step(run, machines
     machines.start_workers("a0", "a1", "b1")
     machines.wait_for_status("a0", lambda status: status["phase"] == "mirroring")
     machines.retire_worker("b1")
-    assert wait_for_exit_codes(machines) == {UNMIRRORED_EXIT_STATUS}
+    machines.wait_for_exits(UNMIRRORED_EXIT_STATUS)
     last_line = (run.directory / "a0.log").read_text().splitlines()[-1]
     assert "Do not release site a. Step 5, 10 may be in one site too." in last_line
 
     # The replacement of a1 has never met site b.
     shutil.rmtree(run.get_worker_directory("a1"))
     machines.start_workers("a0", "a1")
-    assert wait_for_exit_codes(machines) == {UNMIRRORED_EXIT_STATUS}
+    machines.wait_for_exits(UNMIRRORED_EXIT_STATUS)
 
     machines.faults.set_rules()
     machines.start_workers("b1", "a0", "a1")
-    assert wait_for_exit_codes(machines) == {0}
+    machines.wait_for_exits()
     machines.export_step(["b1"], 12)

@@ -44,7 +44,7 @@ BUGS = {
     "an exit before the final step is mirrored": [
         ("src/protocol/termination.cc", "if (!context_.is_finished) return std::nullopt;",
          "if (ledger_.GetCommittedStep() < context_.retention.final_step) return std::nullopt;"
-         "outcome_ = NodeOutcome{};")
+         "if (!context_.is_finished) return outcome_ = NodeOutcome{};")
     ],
     # A microbatch that two replicas have summed leaves the set of one, but not its values.
     "a microbatch counted twice": [
