@@ -13,23 +13,23 @@ validation message twice, because of its audit: in a run with s = 5%, the link c
 
 | option | verdict |
 | --- | --- |
-| Reserve bytes for bf16 | At the default s = 1% it takes 7% of the bits, or 15% with the audits, which raises the noise by half. At 8% it leaves under 1 bit, and from 14% nothing |
+| **Reserve bytes for bf16** | **Built.** At the default s = 1% it takes 7% of the bits, or 15% with the audits, which raises the noise by half. At 8% it leaves under 1 bit, and from 14% nothing |
 | Validate through the code of training | The validation loss would include noise that the export does not have |
-| **A finer code for validation, and a reserve for that** | **Built.** At s = 1% it takes about 4% of the bits, audits included |
+| A finer code for validation, with 4 to 6 bits | **Failed.** It took only 4% of the bits, and small models had their plain loss within 0.1%, so I merged it (40c4d4d). SmolLM2 then reported 2.762 where its export had 2.694. I suspect its attention sinks, which enter the row predictor; that was not traced. I should have tried the real model first |
 | Relay the audit's copy inside the site, as for training | Not built. It would halve the reserve. The first replica would have to keep its inputs for an auditor that may lag by several windows |
 | Send weights instead of activations | Not built. It is cheaper for small models, and needs a worker to hold every stage |
 | Refuse a run whose validation does not fit | Rejected. It would refuse every trial of a few steps |
 
-**Fix.** With `compression.reserve_validation`, the layout first chooses the rank and the bits as before. It then lowers the forward bits, by at most an eighth, until
-the ratio holds with validation. A standard model keeps bf16 if that costs at most 2% of the bits, and else takes the most of 6 to 4 bits that fit. If the audits' copies
-do not fit, one copy is reserved. If that does not fit either, nothing is, and validation is bf16. Both cases print a notice with the ratio that is reached.
-An eighth of the bits raises the noise by 40%, and so a gap of 2.1% to 3%.
+**Fix.** With `compression.reserve_validation`, the layout first chooses the rank and the bits as before. It then lowers the forward bits until the ratio holds with
+validation and its audits. If that would leave too few bits, it reserves one copy. If that would too, it reserves nothing. Both cases print the ratio that is reached.
+A standard model may always lose a third of a bit. It may go down to the bits at which its boundaries together have the noise of seven at 1.5 bits, where the estimate
+reaches 3%, but not below 1 bit for audits, or 0.5 at all. A subspace may lose an eighth of its bits.
 
 Half of the existing 2% for repeated messages counts towards the audits, so `fenmark` keeps its bits and its losses. A subspace reserves only for periodic validation,
 so that extending a run does not change its code.
 
-**What remains.** At 8x, a standard model with s above about 4% misses the ratio if its validation is audited, and above about 10% in any case. One of the ratio, the loss
-and the accuracy of the validation loss has to give there. A subspace misses it by the audit of its last validation if that is a large part of a short run.
+**What remains.** At 8x, a standard model of 8 stages with s above about 1.2% misses the ratio if its validation is audited, and above about 2.5% in any case. One of the ratio,
+the loss and the accuracy of the validation loss has to give there. A subspace misses it by the audit of its last validation if that is a large part of a short run.
 A boundary with given `bits`, or with whole bits only, has no reserve beyond what its rank leaves.
 
 **Tests.** `test_validation_budget.py`, `test_standard_model_meets_its_ratio_with_validation_messages` and `LayoutTest.TheForwardBudgetIncludesValidation`.

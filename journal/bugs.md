@@ -307,7 +307,7 @@ Each fixed or attempted bug has a file `bug-ID-*.md`, which also names the limit
 |L2|partly fixed|B5|Known: a standard model with few tokens per step. SmolLM2 loses 3.0% with 16,384 and 8% with 8,192|
 |L3|partly fixed|B5|Known: a standard model from scratch at width 128 loses 3.3 to 5.2%, in part without a notice|
 |L4|open|B5|Known: AdamW on `fenmark` loses 5.5% in 400 steps|
-|L5|partly fixed|P98|A standard model's validation messages are plain bf16 and are not counted: 8.23 reported, 5.35 on the link. Fixed unless validation is over 4% of the microbatches|
+|L5|partly fixed|P98|A standard model's validation messages are plain bf16 and are not counted: 8.23 reported, 5.35 on the link. Fixed unless the reserve would break the loss promise|
 |L6|fixed|P97|Unmeasured settings give no notice: `backward_bits = 0.25` loses 45%. Known: neither does the 1.3B job|
 |L7|partly fixed|P47, D4|With the scalar quantizer, a fork that doubles the ratio halves the rank, and the loss rises by 39%. The rank is fixed; a doubled ratio can still cost over 1%|
 |L8|fixed|P101|Below 1 bit, the gradient's noise grows at every boundary until the sum overflows, and the error blames the learning rate|

@@ -31,7 +31,6 @@ struct CodecContext {
   NumberFormat model_format = NumberFormat::kBf16;
   std::array<Direction, 2> directions = {Direction(shape, layout, false),
                                          Direction(shape, layout, true)};
-  std::shared_ptr<const Quantizer> validation_quantizer = CreateValidationQuantizer(shape, layout);
 
   size_t hidden_size() const { return shape.hidden_size; }
   size_t rank() const { return layout.rank; }

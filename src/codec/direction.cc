@@ -6,43 +6,19 @@
 
 namespace farpipe {
 
-namespace {
-
-const QuantizerType& GetQuantizerType(const DirectionLayout& direction) {
+Direction::Direction(const PipelineShape& shape, const BoundaryLayout& layout, bool is_gradient) {
+  const DirectionLayout& direction = is_gradient ? layout.backward : layout.forward;
   const QuantizerType* type = FindQuantizerType(direction.quantizer);
   FARPIPE_CHECK(type != nullptr);
-  return *type;
-}
-
-QuantizerShape GetQuantizerShape(const PipelineShape& shape, const BoundaryLayout& layout,
-                                 bool is_gradient) {
-  return {
-      .row_count = static_cast<size_t>(shape.GetRowCount()),
-      .column_count = static_cast<size_t>(layout.IsCompressed() ? layout.rank : shape.hidden_size),
-      .bits = (is_gradient ? layout.backward : layout.forward).bits,
-      .is_gradient = is_gradient,
-      .diffuses_errors = is_gradient && layout.diffuses_errors,
-      .has_unit_slope = !is_gradient && layout.has_unit_slope,
-      .fills_zero_rows = !is_gradient && layout.fills_zero_rows};
-}
-
-}  // namespace
-
-std::unique_ptr<Quantizer> CreateValidationQuantizer(const PipelineShape& shape,
-                                                     const BoundaryLayout& layout) {
-  QuantizerShape quantizer_shape = GetQuantizerShape(shape, layout, /*is_gradient=*/false);
-  if (!layout.ProjectsValidation()) {
-    quantizer_shape.column_count = shape.hidden_size;
-    return CreateBf16Quantizer(quantizer_shape);
-  }
-  if (layout.is_standard) quantizer_shape.bits = layout.validation_bits;
-  return GetQuantizerType(layout.forward).create(quantizer_shape);
-}
-
-Direction::Direction(const PipelineShape& shape, const BoundaryLayout& layout, bool is_gradient) {
-  const QuantizerType& type = GetQuantizerType(is_gradient ? layout.backward : layout.forward);
-  axes = type.axes;
-  quantizer = type.create(GetQuantizerShape(shape, layout, is_gradient));
+  axes = type->axes;
+  quantizer = type->create(
+      {.row_count = static_cast<size_t>(shape.GetRowCount()),
+       .column_count = static_cast<size_t>(layout.IsCompressed() ? layout.rank : shape.hidden_size),
+       .bits = direction.bits,
+       .is_gradient = is_gradient,
+       .diffuses_errors = is_gradient && layout.diffuses_errors,
+       .has_unit_slope = !is_gradient && layout.has_unit_slope,
+       .fills_zero_rows = !is_gradient && layout.fills_zero_rows});
   if (!layout.IsCompressed()) return;
 
   const auto add_term = [&](const std::string& name, size_t row_count, size_t column_count) {

@@ -41,7 +41,4 @@ void AppendTokens(const PipelineShape& shape, std::span<const int32_t> tokens, B
 // Throws RefusalError unless every token is below vocab_size.
 void ReadTokens(const PipelineShape& shape, ByteReader& reader, std::span<int32_t> tokens);
 
-std::unique_ptr<Quantizer> CreateValidationQuantizer(const PipelineShape& shape,
-                                                     const BoundaryLayout& layout);
-
 }  // namespace farpipe

@@ -50,7 +50,7 @@ struct BoundaryLayout {
   int sync_bits = 0;  // Bits per matrix element in versions and feedback.
   bool learn_projector = false;
   bool uses_anchors = false;
-  bool is_standard = false;  // Only a lossy code, which inference bypasses.
+  bool is_standard = false;  // Only a lossy code, which validation and inference bypass.
   bool has_axis_weights = false;
   bool is_axis_aligned = false;  // Of the initial projector.
   bool diffuses_errors = false;
@@ -62,14 +62,12 @@ struct BoundaryLayout {
   int calibration_steps = 0;
   DirectionLayout forward;
   DirectionLayout backward;
-  double validation_bits = 0;        // Per value, in a standard model. 0 sends plain bf16.
   size_t validation_size_bytes = 0;  // Upper bound on a validation message.
 
   bool IsCompressed() const { return rank > 0; }
   bool HasCompactAxes() const { return compact_axis_count > 0; }
   // Whether the projector and the anchors are part of the model.
   bool IsSubspace() const { return IsCompressed() && !is_standard; }
-  bool ProjectsValidation() const { return IsSubspace() || validation_bits > 0; }
   // Whether the terms of `step` move the projector to the activations' principal axes.
   bool TracksPrincipalAxes(Step step) const {
     return learn_projector && (is_standard || step <= Step(calibration_steps));

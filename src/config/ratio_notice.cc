@@ -16,7 +16,7 @@ std::string DescribeRatioShortfall(const RunDefinition& definition) {
     }
     const double ratio = ComputeForwardRatio(shape, boundary, Auditing::kOff);
     return fmt::format(
-        "Notice: validation adds {:.1f}% to this run's microbatches, so the forward ratio may fall "
+        "Validation adds {:.1f}% to this run's microbatches, so the forward ratio may fall "
         "from {:g} to {}{:.2f} where a second replica audits the validation. To meet the ratio, {}",
         100 * shape.validation_share, settings.ratio,
         ratio < settings.ratio ? fmt::format("{:.2f}, and to ", ratio) : "", audited_ratio,

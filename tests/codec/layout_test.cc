@@ -42,28 +42,31 @@ TEST(LayoutTest, BytesSentMeetTheRatioInEachDirection) {
 TEST(LayoutTest, TheForwardBudgetIncludesValidation) {
   const BoundaryLayout unreserved =
       ResolveCompression({.standard_model = true}, kShape).boundaries.at(0);
-  struct Case {
-    double validation_share;
-    Auditing auditing;
-    bool is_coded;
-  };
-  for (const auto& [share, auditing, is_coded] : {Case{0.001, Auditing::kOn, false},
-                                                  {0.01, Auditing::kOn, true},
-                                                  {0.03, Auditing::kOn, true},
-                                                  {0.1, Auditing::kOff, true}}) {
+  for (const auto& [stage_count, share, auditing] : {std::tuple{8, 0.01, Auditing::kOn},
+                                                     {8, 0.02, Auditing::kOff},
+                                                     {2, 0.025, Auditing::kOn},
+                                                     {2, 0.08, Auditing::kOff}}) {
     SCOPED_TRACE(share);
     PipelineShape shape = kShape;
+    shape.stage_count = stage_count;
     shape.validation_share = share;
     const BoundaryLayout layout =
         ResolveCompression({.standard_model = true}, shape).boundaries.at(0);
     EXPECT_NEAR(ComputeForwardRatio(shape, layout, auditing), 8.01, 0.01);
-    EXPECT_EQ(layout.ProjectsValidation(), is_coded);
-    EXPECT_GE(layout.forward.bits, 0.875 * unreserved.forward.bits);
     EXPECT_EQ(layout.backward, unreserved.backward);
     EXPECT_EQ(ResolveCompression({.standard_model = true, .reserve_validation = false}, shape)
                   .boundaries.at(0),
               unreserved);
   }
+}
+
+TEST(LayoutTest, ValidationTakesNoBitsThatTheLossPromiseNeeds) {
+  PipelineShape shape = kShape;
+  shape.stage_count = 8;
+  const BoundaryLayout unreserved =
+      ResolveCompression({.standard_model = true}, shape).boundaries.at(0);
+  shape.validation_share = 0.08;
+  EXPECT_EQ(ResolveCompression({.standard_model = true}, shape).boundaries.at(0), unreserved);
 }
 
 TEST(LayoutTest, TheDefaultValidationTakesNoBitsFromASubspace) {

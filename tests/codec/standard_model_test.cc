@@ -44,7 +44,7 @@ TEST(StandardModelTest, KeepsEveryAxisAndMeetsTheRatioWithoutAnchors) {
   EXPECT_LE(GetCodecStateBytes(*test.state).size(), test.codec.GetStateSizeBytes());
 }
 
-TEST(StandardModelTest, ValidationBypassesTheCodeIfTheBudgetHasRoom) {
+TEST(StandardModelTest, ValidationBypassesTheCode) {
   TestBoundary boundary(kShape, kStandard);
   boundary.RunSteps(3, 0);
   const Matrix<float> hidden = boundary.DrawActivations();

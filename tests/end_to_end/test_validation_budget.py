@@ -28,32 +28,31 @@ def test_link_bytes_meet_the_ratio(run):
     assert 43 * MICROBATCH_SIZE_BYTES / forward_bytes >= 8, sent_bytes
 
 
-@pytest.mark.parametrize("is_standard, validation_count", [(True, 1), (False, 4)])
+@pytest.mark.parametrize("is_standard, validation_count", [(True, 1), (False, 8)])
 def test_budget_has_room_for_the_audit_of_each_message(run, is_standard, validation_count):
     configure_default_compression(run, {
-        "compression.standard_model": is_standard, "training.steps": 4, "training.microbatches": 8,
+        "compression.standard_model": is_standard, "training.steps": 4, "training.microbatches": 16,
         "training.validate_every": 4, "training.validation_microbatches": validation_count})
     result = check_success(train(run))
     assert RATIO_NOTICE not in result.stdout + result.stderr
     (boundary,) = read_train_summary(run)["boundaries"]
     forward_bytes = (boundary["activation_bytes"] + boundary["codec_bytes"] +
                      2 * boundary["validation_bytes"])
-    assert (32 + validation_count) * MICROBATCH_SIZE_BYTES / forward_bytes >= 8
+    assert (64 + validation_count) * MICROBATCH_SIZE_BYTES / forward_bytes >= 8
 
 
-def test_coded_validation_has_the_loss_of_the_plain_model(run):
+def test_validation_within_the_budget_has_the_loss_of_the_plain_model(run):
     write_text_shards(run)
     configure_default_compression(run, {
         "compression.standard_model": True, "training.steps": 30, "optimizer.warmup_steps": 2,
         "training.validation_microbatches": 4})
     check_success(train(run))
     assert read_train_summary(run)["min_compression_ratio"] >= 8
-    coded_loss = read_commits(run.directory / "train")[-1]["validation_loss"]
-    assert evaluate(run.directory / "train")["loss"] == coded_loss
+    loss = read_commits(run.directory / "train")[-1]["validation_loss"]
+    assert evaluate(run.directory / "train")["loss"] == loss
     check_success(train(run, fork_step=30, settings={
         "compression.ratio": 1, "optimizer.learning_rate": 0, "training.steps": 31}))
-    plain_loss = read_commits(run.directory / "train")[-1]["validation_loss"]
-    assert coded_loss != plain_loss and coded_loss == pytest.approx(plain_loss, rel=1e-3)
+    assert read_commits(run.directory / "train")[-1]["validation_loss"] == loss
 
 
 def test_run_that_mostly_validates_names_the_ratio_that_it_reaches(run):
