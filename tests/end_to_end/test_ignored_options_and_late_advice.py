@@ -99,5 +99,5 @@ def test_empty_worker_is_refused_more_snapshots_than_its_peers_retain(run):
                 "--set=checkpoint.snapshot_every=1", is_refused=True)
     wait_until(lambda: group.read_commits("b") or group.processes["b"].poll() is not None,
                "b logs a commit or exits")
-    with expect_failure("A114", is_deterministic=False):
+    with expect_failure("A114"):
         assert group.processes["b"].poll() == 1
