@@ -161,6 +161,13 @@ def test_launch_ignores_an_added_file(run, corpus):
         commit["digest"] for commit in run.compute_reference_commits(len(commits))]
 
 
+def wait_for_file_lists(group, name, list_count=1):
+    directory = group.get_directory(name) / "inputs"
+    wait_until(lambda: sum((directory / path.name.split("-")[-1]).exists()
+                           for path in directory.glob("files-*")) == list_count,
+               f"{name} has {list_count} lists of token files")
+
+
 @pytest.mark.parametrize("stage, is_complete", [(0, True), (0, False), (None, True)])
 def test_new_and_restarted_workers_ignore_an_added_file(run, corpus, stage, is_complete):
     group = FixedAddressGroup(run, {**SHARDED, **ENDLESS_RUN, **FIXED_STAGES, **ALL_SNAPSHOTS})
@@ -168,8 +175,7 @@ def test_new_and_restarted_workers_ignore_an_added_file(run, corpus, stage, is_c
         group.edit_config({"runtime.rebalance_delay_ms": 500})
     group.start_workers({"a": 0, "b": 1})
     group.wait_for_step("b", 5)
-    wait_until(lambda: len(list(group.get_directory("b").glob("inputs/*"))) == 5,
-               "b has the tokenizer's record and the list")
+    wait_for_file_lists(group, "b")
     added_path = write_corpus_file(run, "train_2.bin", 2)
     if not is_complete:
         added_path.write_bytes(added_path.read_bytes()[:2000])
@@ -192,8 +198,7 @@ def test_worker_without_a_list_waits_for_that_of_a_peer(run, corpus):
     group = FixedAddressGroup(run, {**SHARDED, **ENDLESS_RUN, **FIXED_STAGES})
     group.start_workers({"a": 0, "b": 1})
     group.wait_for_step("b", 5)
-    wait_until(lambda: len(list(group.get_directory("b").glob("inputs/*"))) == 5,
-               "b has the tokenizer's record and the list")
+    wait_for_file_lists(group, "b")
     group.kill("a", "b")
     remove_file_lists(group.get_directory("a"))
     write_corpus_file(run, "train_2.bin", 2)
@@ -210,8 +215,7 @@ def test_live_fork_reads_the_added_file(run, corpus):
     write_corpus_file(run, "train_2.bin", 2)
     result = check_success(group.query("fork", "b", "--fork-at", 5, run.config_path))
     assert f"first reads the {(374 - 30 + 187) * 16} tokens" in result.stdout
-    wait_until(lambda: len(list(group.get_directory("b").glob("inputs/files-*"))) == 2,
-               "b names the fork's list")
+    wait_for_file_lists(group, "b", 2)
     added_path = write_corpus_file(run, "train_0.bin", 4)
     group.start("c", 0)
     group.wait_for_log("c", f"ignoring {added_path}, which")
