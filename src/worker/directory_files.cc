@@ -40,11 +40,28 @@ class DirectoryFiles final : public SharedFiles {
         lineage_(GetLineage(history)),
         pinned_files_(GetPosixFileSystem(), directory_, history) {}
 
-  SharedFileList ListFiles(const PinSet& pins, const std::set<InputReference>& peer_inputs,
-                           const Dataset* dataset) override {
-    if (ComputeMetadataDigest(directory_) != metadata_digest_ || dataset != dataset_ ||
-        !std::ranges::includes(references_, peer_inputs)) {
-      UpdateInputs(peer_inputs, dataset);
+  void RecordInputs(const std::set<InputReference>& peer_inputs, const Dataset* dataset) override
+      try {
+    if (ComputeMetadataDigest(directory_) == recorded_digest_ && dataset == dataset_ &&
+        std::ranges::includes(ListInputReferences(directory_), peer_inputs)) {
+      return;
+    }
+    WriteInputRecord(directory_, {peer_inputs});
+    // During a replay, `dataset` is of an earlier run.
+    if (dataset == nullptr || dataset != dataset_) {
+      UpdateTokenizerRecord(directory_, lineage_, nullptr);
+    }
+    if (dataset != nullptr) dataset->SaveRecord(directory_);
+    dataset_ = dataset;
+    recorded_digest_ = ComputeMetadataDigest(directory_);
+  } catch (const fs::filesystem_error& error) {
+    throw Error("cannot record the run's inputs: {}", error.what());
+  }
+
+  SharedFileList ListFiles(const PinSet& pins) override {
+    if (const Digest digest = ComputeMetadataDigest(directory_); digest != verified_digest_) {
+      VerifyInputs();
+      verified_digest_ = digest;
     }
     content_key_.reset();
     content_ = {};
@@ -63,7 +80,7 @@ class DirectoryFiles final : public SharedFiles {
                      ? ReadInputObject(directory_, key.digest).value_or("")
                      : pinned_files_.ReadLog(key);
       if (ComputeDigest(AsBytes(content_)) != key.digest) {
-        metadata_digest_.reset();
+        recorded_digest_ = verified_digest_ = std::nullopt;
         throw DamageError("{} no longer has an intact object {}", directory_.string(),
                           key.digest.ToHex());
       }
@@ -86,7 +103,6 @@ class DirectoryFiles final : public SharedFiles {
     }
     if (key.kind == SharedFileKind::kPinnedLog)
       return pinned_files_.WriteLog(store, key, AsBytes(content));
-    metadata_digest_.reset();
     WriteInputRecord(directory_, {.objects = {{key.digest, std::move(content)}}});
   }
 
@@ -96,19 +112,10 @@ class DirectoryFiles final : public SharedFiles {
   }
 
  private:
-  void UpdateInputs(const std::set<InputReference>& peer_inputs, const Dataset* dataset) try {
-    WriteInputRecord(directory_, {peer_inputs});
-    // During a replay, `dataset` is of an earlier run.
-    if (dataset == nullptr || dataset != dataset_) {
-      UpdateTokenizerRecord(directory_, lineage_, nullptr);
-    }
-    if (dataset != nullptr) dataset->SaveRecord(directory_);
-    dataset_ = dataset;
-    metadata_digest_ = ComputeMetadataDigest(directory_);
-    references_ = ListInputReferences(directory_);
+  void VerifyInputs() {
     std::map<Digest, uint64_t> sizes;  // 0 unless the object is intact.
     std::set<InputReference> held;
-    for (const InputReference& reference : references_) {
+    for (const InputReference& reference : ListInputReferences(directory_)) {
       const auto [size, is_new] = sizes.try_emplace(reference.digest);
       if (is_new) size->second = ReadInputObject(directory_, reference.digest).value_or("").size();
       if (size->second > 0) held.insert(reference);
@@ -117,18 +124,16 @@ class DirectoryFiles final : public SharedFiles {
     for (const InputReference& reference : inputs_.inputs) {
       inputs_.keys.insert({.digest = reference.digest, .size_bytes = sizes.at(reference.digest)});
     }
-  } catch (const fs::filesystem_error& error) {
-    throw Error("cannot record the run's inputs: {}", error.what());
   }
 
   const fs::path directory_;
   const RunLineage lineage_;
   PinnedFiles pinned_files_;
 
-  // As of the last UpdateInputs.
-  std::optional<Digest> metadata_digest_;
-  const Dataset* dataset_ = nullptr;
-  std::set<InputReference> references_;
+  // ComputeMetadataDigest at the last RecordInputs and VerifyInputs.
+  std::optional<Digest> recorded_digest_;
+  std::optional<Digest> verified_digest_;
+  const Dataset* dataset_ = nullptr;  // Of the last RecordInputs.
   SharedFileList inputs_;
 
   std::optional<SharedFileKey> content_key_;

@@ -143,12 +143,18 @@ void FileReplicator::RefreshList() {
     list_ = list;
     overlay_.SetSharedFiles(list);
   };
+  // A disk that cannot be written still serves its files.
   disk_.Submit(
-      [this, set_list, inputs = peer_inputs_,
-       dataset = recorded_dataset_](Store& store) -> Completion {
+      [this, inputs = peer_inputs_, dataset = recorded_dataset_](Store& /*store*/) -> Completion {
+        files_->RecordInputs(inputs, dataset.get());
+        return [] {};
+      },
+      [this](const std::string& error) { disk_.ReportWriteError(error); });
+  disk_.Submit(
+      [this, set_list](Store& store) -> Completion {
         // Context::pins is still empty after a start.
         const PinSet pins = store.GetRetentionFiles().ReadPins();
-        return std::bind_front(set_list, files_->ListFiles(pins, inputs, dataset.get()));
+        return std::bind_front(set_list, files_->ListFiles(pins));
       },
       [this, set_list](const std::string& error) {
         set_list({});
@@ -172,10 +178,9 @@ std::vector<FileReplicator::Copy> FileReplicator::ListNeededCopies() const {
     WorkerList holders = all_holders.at(key);
     std::erase(holders, self);
     if (holders.empty()) return;
-    std::ranges::rotate(
-        holders,
-        holders.begin() + static_cast<int64_t>(context_.options.incarnation % holders.size()));
-    std::ranges::stable_partition(holders, is_local);
+    const auto first_index = static_cast<int64_t>(context_.options.incarnation % holders.size());
+    std::rotate(holders.begin(), holders.begin() + first_index, holders.end());
+    std::stable_partition(holders.begin(), holders.end(), is_local);
     if (key.kind == SharedFileKind::kInput && !fetches_for_site && !is_local(holders.front()))
       return;
     Copy& copy = copies.emplace_back(Copy{key, {CreateFileInfo(key)}});

@@ -20,8 +20,8 @@ class FileReplicator {
   void ReplicateFiles();
   // Call before each StateFetcher::AddRequests.
   void ContinueCopy(StateFetcher& fetcher);
-  // Returns null unless `key` names a file on this disk.
-  ObjectReader OpenFile(const ObjectKey& key);
+  // Returns null unless `object` names a file on this disk.
+  ObjectReader OpenFile(const ObjectKey& object);
 
  private:
   struct Copy {

@@ -17,10 +17,12 @@ class SharedFiles {
  public:
   virtual ~SharedFiles() = default;
 
-  // First stores `peer_inputs`, so that the directory names what it lacks, and then whatever
-  // `dataset` adds to them. `dataset` may be null. Pinned states are listed unverified.
-  virtual SharedFileList ListFiles(const PinSet& pins, const std::set<InputReference>& peer_inputs,
-                                   const Dataset* dataset) = 0;
+  // Stores `peer_inputs`, so that the directory names what it lacks, and then whatever `dataset`
+  // adds to them. `dataset` may be null.
+  virtual void RecordInputs(const std::set<InputReference>& peer_inputs,
+                            const Dataset* dataset) = 0;
+  // Writes nothing. Pinned states are listed unverified.
+  virtual SharedFileList ListFiles(const PinSet& pins) = 0;
   // Verifies the file if the blocks cover it in order. ListFiles omits a damaged one.
   virtual void ReadBlock(const SharedFileKey& key, uint64_t offset, std::span<uint8_t> output) = 0;
   // Takes the blocks of one file in order. The last one makes it durable.

@@ -30,9 +30,12 @@ class FakeSharedFiles final : public SharedFiles {
     return contents.contains(key) && ComputeDigest(AsBytes(contents.at(key))) == key.digest;
   }
 
-  SharedFileList ListFiles(const PinSet& /*pins*/, const std::set<InputReference>& peer_inputs,
-                           const Dataset* /*dataset*/) override {
+  void RecordInputs(const std::set<InputReference>& peer_inputs,
+                    const Dataset* /*dataset*/) override {
     references_.insert(peer_inputs.begin(), peer_inputs.end());
+  }
+
+  SharedFileList ListFiles(const PinSet& /*pins*/) override {
     SharedFileList list;
     for (const auto& [key, content] : contents) {
       if (key.kind == SharedFileKind::kInput && !HasIntactFile(key)) continue;
