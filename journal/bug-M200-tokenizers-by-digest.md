@@ -30,7 +30,7 @@ that has nothing better uses it with a warning: refusing would make every old fo
 
 `FileReplicator` had its own request and reply on the control connection, one part per round trip, with an adaptive part size so that control messages
 were not delayed. It now only selects files. `StateFetcher` asks for them by digest, as for a checkpoint's copy, and `ObjectSender` serves them in the
-background stream through the `BlockCache` that states use. They so gain its window, its change of source and its resumption; their speed was not
+background stream through the `ReadAheadCache` that states use. They so gain its window, its change of source and its resumption; their speed was not
 measured. A pinned state is now also verified in blocks after each start. Before, a damaged copy counted as a mirror until someone asked for it.
 
 ## Tests

@@ -1,7 +1,7 @@
 #include "protocol/storage/file_replicator.h"
 
 #include "protocol/durability/shared_file_rule.h"
-#include "protocol/storage/block_cache.h"
+#include "protocol/storage/read_ahead_cache.h"
 #include "protocol/storage/shared_files.h"
 #include "store/store.h"
 #include "store/stored_record.h"
@@ -47,7 +47,7 @@ ObjectReader FileReplicator::OpenFile(const ObjectKey& object) {
   const auto key = std::ranges::find(list_->keys, object.digest, &SharedFileKey::digest);
   if (key == list_->keys.end()) return nullptr;
   const auto blocks =
-      std::make_shared<BlockCache>(key->size_bytes, context_.options.GetTransferBlockBytes());
+      std::make_shared<ReadAheadCache>(key->size_bytes, context_.options.GetTransferBlockBytes());
   const auto next_read_time = std::make_shared<Time>(Time::min());
   const auto start_read = [this, key = *key, next_read_time](uint64_t offset, const auto& buffer,
                                                              const auto& on_read) {

@@ -1,6 +1,6 @@
 #include "protocol/storage/state_reader.h"
 
-#include "protocol/storage/block_cache.h"
+#include "protocol/storage/read_ahead_cache.h"
 
 namespace farpipe {
 namespace {
@@ -19,7 +19,7 @@ class StateReader {
   bool SelectSource() {
     if (!read_ || read_->has_failed) {
       read_ = checkpoint_manager_.BeginRead(digest_);
-      if (read_) blocks_ = std::make_shared<BlockCache>(read_->GetStateSize(), block_bytes_);
+      if (read_) blocks_ = std::make_shared<ReadAheadCache>(read_->GetStateSize(), block_bytes_);
     }
     SharedBytes resident = find_resident_();
     if (!resident.empty() || (read_ && disk_.GetError().empty())) resident_ = std::move(resident);
@@ -44,7 +44,7 @@ class StateReader {
   const std::function<SharedBytes()> find_resident_;
   SharedBytes resident_;
   std::shared_ptr<StateRead> read_;
-  std::shared_ptr<BlockCache> blocks_;
+  std::shared_ptr<ReadAheadCache> blocks_;
 };
 
 }  // namespace

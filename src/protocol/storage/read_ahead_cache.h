@@ -10,13 +10,13 @@ namespace farpipe {
 
 // The current and the next block of an object on the disk, for one subscriber. A shared_ptr must
 // own it, because a read may outlast it.
-class BlockCache : public std::enable_shared_from_this<BlockCache> {
+class ReadAheadCache : public std::enable_shared_from_this<ReadAheadCache> {
  public:
   // Begins to fill `buffer` from `offset`. Calls `on_read` if that succeeds.
   using ReadStarter = std::function<void(uint64_t offset, std::shared_ptr<Buffer<uint8_t>> buffer,
                                          std::function<void()> on_read)>;
 
-  BlockCache(uint64_t object_size, uint64_t block_bytes)
+  ReadAheadCache(uint64_t object_size, uint64_t block_bytes)
       : object_size_(object_size), block_bytes_(block_bytes) {}
 
   // Returns the result of an ObjectReader. With `can_read`, it may call `start_read` once.

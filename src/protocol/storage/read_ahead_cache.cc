@@ -1,9 +1,9 @@
-#include "protocol/storage/block_cache.h"
+#include "protocol/storage/read_ahead_cache.h"
 
 namespace farpipe {
 
-std::optional<ObjectPart> BlockCache::ReadPart(uint64_t offset, bool can_read,
-                                               const ReadStarter& start_read) {
+std::optional<ObjectPart> ReadAheadCache::ReadPart(uint64_t offset, bool can_read,
+                                                   const ReadStarter& start_read) {
   if (offset >= object_size_) return ObjectPart{{}, object_size_};
   const uint64_t block_offset = offset - offset % block_bytes_;
   const uint64_t next_offset = block_offset + block_bytes_;
