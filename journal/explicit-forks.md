@@ -24,3 +24,7 @@ precision that it had itself selected, so the repetition is checked first.
 
 It also let a fork slip between a start's selection of its run and its lock, while the start read its data. The start then trained the parent,
 whose retention knows nothing of the fork's origin. `CheckRunIsCurrent` now reads the history again under the lock.
+
+An independent model's tests found three more faults. A relative `--output` counted as inside the source. A second fork before the first one's
+commit recomputed the sources' positions without knowing that one had grown, and read it again from token 0; it now takes the first fork's
+positions. And no `--set data.train` could name the files from before such a growth, so `--parent-data` names them by the run's record.

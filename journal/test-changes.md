@@ -162,7 +162,7 @@ add noise. `test_pytorch_reference.py` is the test of the requirement that gradi
 | `test_completes_an_interrupted_switch`, `test_fork_refuses_an_existing_parent_directory_and_deletes_nothing`, `test_fork_of_release_030_resumes_after_a_second_upgrade`, `test_pin_in_a_parent_directory_survives_its_removal` | States of the moved directories, which no longer exist | `test_a_crash_before_any_record_leaves_one_history` kills `fork` before each record. Released directories have their own tests of the migration | |
 | `test_launch_refuses_a_backup_of_an_earlier_fork_over_its_directory`, `test_backup_with_two_abandoned_segments_does_not_yield_the_abandoned_line` | A refusal is enough | The directory must yield the later fork's digests | |
 | `test_the_same_command_continues_with_the_current_arithmetic`, `test_workers_refuse_and_print_the_fork_command` | The start forks an int8 run of 0.2.0 | The start changes nothing, and the command that it prints gives the same commits | |
-| `test_a_divergence_is_reported_without_advice_if_a_file_is_damaged` | The error names the damaged file | The error has the advice, with a placeholder for the data's paths | |
+| `test_a_divergence_is_reported_without_advice_if_a_file_is_damaged` | The error names the damaged file | The error has the advice, and its command recovers the run | |
 | `test_extends_shortens_and_returns_to_the_parent` | The original command is refused after the forks | It is accepted with a note, and changes no commit | |
 
 ### Starts of workers

@@ -47,6 +47,7 @@ ForkRequest CreateRequest(const ForkOptions& options) {
   };
   add_option("--secret-file", options.target.secret_file);
   add_option("--run", request.run);
+  if (request.takes_parent_data) request.target.emplace_back(kParentDataOption);
   if (IsDirectoryTarget(options.target.target)) request.record_directory = options.target.target;
   return request;
 }
@@ -146,6 +147,10 @@ void AddForkCommand(CLI::App& app) {
                   "Leaves TARGET unchanged, and makes an independent run in this empty directory")
       ->type_name("DIR")
       ->check([](const std::string& path) { return path.empty() ? "must name a directory" : ""; });
+  command
+      .add_flag(kParentDataOption, request.takes_parent_data,
+                "Returns to the data that computed the step of --fork-at")
+      ->needs(step_option);
   command.add_flag("--force", request.is_forced,
                    "Repeats a fork that has taken effect, or forks a minority that may be stale");
   command.add_flag("--dry-run", request.is_dry_run,

@@ -134,7 +134,11 @@ class ChangeSelector {
     const auto run =
         std::ranges::find(history_, ListDataSettings({.data = data}), &RunRecord::data_overrides);
     if (run == history_.end() || !request_.record_directory.empty()) throw;
-    return {run->data_digest.value(), run->mixture};
+    DataIdentity identity{run->data_digest.value(), run->mixture};
+    const std::vector<TokenFileList>& lists = request_.file_lists;
+    const auto list = std::ranges::find(lists, identity.digest, &TokenFileList::data_digest);
+    if (list != lists.end()) identity.growths = ListGrownSources(lists, *list);
+    return identity;
   }
 
   // Returns the [data] table of CONFIG, or an empty one if a fork has replaced that data.
@@ -157,8 +161,12 @@ class ChangeSelector {
 
   // Returns the [data] table that the arguments name, or an empty one.
   DataConfig SelectNamedData() {
-    Config config{.data = SelectFileData()};
     const auto setting = std::ranges::find_if(changes_.overridden_settings, IsDataSetting);
+    if (request_.takes_parent_data) {
+      if (setting == changes_.overridden_settings.end()) return {};
+      throw Error("{} excludes --set {}", kParentDataOption, *setting);
+    }
+    Config config{.data = SelectFileData()};
     if (setting == changes_.overridden_settings.end()) return config.data;
     if (config.data.train.empty()) config.data = FindBaseData();
     if (config.data.train.empty() &&
@@ -188,6 +196,13 @@ class ChangeSelector {
     }
     changes_.data = {*base.data_digest, base.mixture};
     changes_.data_overrides = (HasSameData(base, current) ? current : base).data_overrides;
+    if (HasSameData(base, current) || !base.data_overrides.empty()) return;
+    // The commands may name the abandoned data by now.
+    DataConfig data = FindRunData(history_, changes_.base_index, request_.record_directory);
+    if (data.train.empty()) {
+      data = ListDataCandidates(request_.record_directory, {}, changes_.base_index).front();
+    }
+    if (!data.train.empty()) changes_.data_overrides = ListDataSettings({.data = data});
   }
 
   const ForkRequest& request_;
@@ -229,13 +244,6 @@ DataConfig FindRunData(const RunHistory& history, int run_index,
     }
   }
   return unreadable.value_or(DataConfig());
-}
-
-std::vector<std::string> ListRunDataOverrides(const RunHistory& history, int run_index,
-                                              const std::filesystem::path& directory) {
-  const DataConfig data = FindRunData(history, run_index, directory);
-  if (data.train.empty()) return {"data.train=PATTERNS", "data.validation=PATTERNS"};
-  return ListDataSettings({.data = data});
 }
 
 ForkChanges SelectForkChanges(const ForkRequest& request, const RunHistory& history,

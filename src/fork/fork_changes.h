@@ -15,6 +15,9 @@
 
 namespace farpipe {
 
+// Names the data that computed a fork's origin. Its patterns may match other files by now.
+inline constexpr const char* kParentDataOption = "--parent-data";
+
 // The arguments of `farpipe fork`.
 struct ForkRequest {
   ForkTarget target;
@@ -24,6 +27,7 @@ struct ForkRequest {
   std::string run;                         // The value of --run, or empty.
   std::filesystem::path record_directory;  // That of OpenRunInputs. Empty for an address.
   std::vector<TokenFileList> file_lists;   // Those that an address's workers have recorded.
+  bool takes_parent_data = false;
   bool is_forced = false;
   bool is_dry_run = false;
 };
@@ -46,9 +50,6 @@ DataIdentity IdentifyData(Config config, const RunHistory& history,
 // empty one. Paths that hold other data do not count, and those that cannot be read come last.
 DataConfig FindRunData(const RunHistory& history, int run_index,
                        const std::filesystem::path& directory);
-// Returns the overrides that select the data of FindRunData, with placeholders if that is unknown.
-std::vector<std::string> ListRunDataOverrides(const RunHistory& history, int run_index,
-                                              const std::filesystem::path& directory);
 
 // Throws Error if the last fork of `history` changes the data, whose `tokenizer` is not one that
 // workers have recorded for the run. The worker that opens the data may have no such record.

@@ -23,8 +23,8 @@ constexpr const char* kCopyMarkerName = "copied";
 constexpr std::array kInputDirectoryNames = {"inputs", "tokenizer", "data_sources"};
 
 void CheckOutputIsEmpty(const fs::path& source, const fs::path& output_directory) {
-  const fs::path relative_path =
-      fs::weakly_canonical(output_directory).lexically_relative(fs::canonical(source));
+  const fs::path relative_path = fs::weakly_canonical(fs::absolute(output_directory))
+                                     .lexically_relative(fs::canonical(source));
   if (*relative_path.begin() != "..") {
     throw Error("--output {} is inside {}, which must stay unchanged", output_directory.string(),
                 source.string());
@@ -141,8 +141,9 @@ ForkResult CopyFork(ForkRequest request, const fs::path& output_directory) {
   plan.AppendFork(commit, last_step, result);
   CheckForkData(result.history, source);
   const RunHistory stored = ReadOutputHistory(output_directory);
-  result.is_repeated = fs::weakly_canonical(output_directory) != fs::canonical(source) &&
-                       HasSameRuns(stored, result.history);
+  result.is_repeated =
+      fs::weakly_canonical(fs::absolute(output_directory)) != fs::canonical(source) &&
+      HasSameRuns(stored, result.history);
   if (result.is_repeated) return result;
   CheckOutputIsEmpty(source, output_directory);
   if (request.is_dry_run) return result;

@@ -136,6 +136,13 @@ RunRecord CreateFork(const RunHistory& history, const RunCommit& commit, ForkCha
                                .token_count = parent->CountTrainedTokens(step),
                                .data_position = parent->GetDataPosition(step)}};
   SetMixtureStart(*parent, history[parent_index], changes.data, inherited.origin.fork);
+  // A base without commits has these positions already, and knows which sources have grown.
+  if (const ForkPoint base_point = ParseDefinition(base.definition).origin.fork;
+      base_point.commit_digest == inherited.origin.fork.commit_digest &&
+      HasData(base, data_digest)) {
+    inherited.origin.fork.mixture_position = base_point.mixture_position;
+    inherited.origin.fork.source_positions = base_point.source_positions;
+  }
   std::vector<StageContext> parent_stages;
   for (Stage stage; stage < Stage(parent->GetStageCount()); ++stage) {
     parent_stages.emplace_back(parent, Digest(), stage);

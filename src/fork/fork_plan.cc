@@ -79,11 +79,11 @@ void ForkPlan::CheckAbandonedChanges(const RunRecord& fork) const {
     changes.push_back(fmt::format("{} (now {})", line, current_line.substr(name.size() + 3)));
     overrides.push_back(line);
   }
-  if (changes_.config.data.train.empty() && !HasSameData(base, current)) {
-    const std::vector<std::string> lines =
-        ListRunDataOverrides(history_, changes_.base_index, request_.record_directory);
+  ForkTarget arguments = request_.target;
+  if (changes_.config.data.train.empty() && !request_.takes_parent_data &&
+      !HasSameData(base, current)) {
     changes.push_back(fmt::format("other data (now {})", fmt::join(current.data_overrides, ", ")));
-    overrides.insert(overrides.end(), lines.begin(), lines.end());
+    arguments.emplace_back(kParentDataOption);
   }
   if (changes.empty()) return;
   throw Error(
@@ -91,7 +91,7 @@ void ForkPlan::CheckAbandonedChanges(const RunRecord& fork) const {
       "each. "
       "Step {0} was computed with {1}. To return to these values, run this:\n  {2}",
       fork.fork_step, fmt::join(changes, ", "),
-      FormatForkCommand(request_.target, fork.fork_step, overrides));
+      FormatForkCommand(arguments, fork.fork_step, overrides));
 }
 
 }  // namespace farpipe

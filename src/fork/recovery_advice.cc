@@ -22,6 +22,7 @@ std::string AddRecoveryAdvice(const std::string& failure, const Config& config,
   const Step step = commit->record.step;
   OptimizerSettings optimizer = config.definition.optimizer;
   std::vector<std::string> overrides;
+  ForkTarget arguments = target.empty() ? ForkTarget{directory} : target;
   if (const RunHistory& history = config.history; !history.empty()) {
     const int parent_index = FindComputingRun(history, commit->run_index, step);
     const RunRecord& parent = history.at(parent_index);
@@ -30,10 +31,7 @@ std::string AddRecoveryAdvice(const std::string& failure, const Config& config,
       if (name == "optimizer.learning_rate") continue;
       overrides.push_back(name == "training.steps" ? FormatRunSetting(history.back(), name) : line);
     }
-    if (!HasSameData(parent, history.back())) {
-      std::ranges::copy(ListRunDataOverrides(history, parent_index, directory),
-                        std::back_inserter(overrides));
-    }
+    if (!HasSameData(parent, history.back())) arguments.emplace_back(kParentDataOption);
     const OptimizerSettings earlier = ParseDefinition(parent.definition).optimizer;
     if (earlier.name != optimizer.name || earlier.learning_rate < optimizer.learning_rate) {
       optimizer = earlier;
@@ -45,7 +43,7 @@ std::string AddRecoveryAdvice(const std::string& failure, const Config& config,
       "{}run this:\n  {}",
       failure, step,
       has_all_stages ? "before the next start " : "start all workers with --paused, and ",
-      FormatForkCommand(target.empty() ? ForkTarget{directory} : target, step, overrides));
+      FormatForkCommand(arguments, step, overrides));
 } catch (const Error& error) {
   return fmt::format("{}\nThe run diverged. Cannot select a commit to continue from: {}", failure,
                      error.what());

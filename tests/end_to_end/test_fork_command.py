@@ -94,6 +94,38 @@ def test_forks_at_the_last_commit_accumulate_without_a_start(run):
                                                {"training.steps": 18, **NEW_RATE})
 
 
+def test_a_grown_source_survives_a_second_fork_and_can_be_rolled_back(run, monkeypatch):
+    monkeypatch.chdir(run.directory)
+    create_data_setting(run, "part0.bin", seed=3)
+    data = {"data.train": ["part*.bin"]}
+    run.configure([], {**SHORT_RUN, **data})
+    parent = train_commits(run)
+    create_data_setting(run, "part1.bin", seed=4)
+    fork_directory("train", 15, {**data, "training.steps": 20}, ["--output", "expected"])
+    for settings in [{**data, "training.steps": 18}, {"training.steps": 20}]:
+        fork_directory("train", settings=settings)
+    assert train_commits(run) == train_commits(run, "expected")
+    run_printed_fork(run_fork("train", 5).stderr)
+    assert list_losses(train_commits(run)) == list_losses(parent)
+
+
+def test_a_running_launch_returns_to_the_data_of_its_parent(run):
+    run.configure(create_workers([1]),
+                  {**ENDLESS_RUN, **ALL_SNAPSHOTS, "model.layers_per_stage": [1]})
+    launcher = run.start_launch()
+    run.wait_for_step(10, launcher)
+    expected = list_losses(read_commits(run.output_directory))[:10]
+    fork_directory(run.output_directory, 10, create_data_setting(run, "fork.bin", seed=3))
+    run_printed_fork(run_fork(run.output_directory, 5).stderr)
+    wait_until(lambda: len(read_history(run.output_directory)) == 3, "the launcher follows",
+               [launcher])
+    check_success(run_farpipe("stop", run.output_directory))
+    assert launcher.wait(TIMEOUT_SECONDS) == 0
+    launcher = run.start_launch("--set", f"data.train={run.directory / 'fork.bin'}")
+    run.wait_for_step(len(run.read_commits()) + 5, launcher)
+    assert list_losses(read_commits(run.output_directory))[:10] == expected
+
+
 def test_run_selects_among_the_commits_of_one_step(run):
     run.configure([], SHORT_RUN)
     output = run.directory / "train"

@@ -224,7 +224,8 @@ def test_the_advice_after_a_divergence_survives_a_damaged_file(run):
     (get_run_directory(run.directory / "train", 0) / "resolved_config.toml").write_text("damaged")
     result = train(run)
     check_refusal(result, "non-finite")
-    assert "--set data.train=PATTERNS" in result.stderr
+    run_printed_fork(result.stderr)
+    assert len(train_commits(run)) == 12
 
 
 def test_every_worker_advises_after_a_divergence(run):
