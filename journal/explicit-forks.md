@@ -28,3 +28,7 @@ whose retention knows nothing of the fork's origin. `CheckRunIsCurrent` now read
 An independent model's tests found three more faults. A relative `--output` counted as inside the source. A second fork before the first one's
 commit recomputed the sources' positions without knowing that one had grown, and read it again from token 0; it now takes the first fork's
 positions. And no `--set data.train` could name the files from before such a growth, so `--parent-data` names them by the run's record.
+
+The same tests copied an old backup over a finished run. That shortened its log, so `fork` took step 21 for the last commit, and retention deleted
+the final step 200 as abandoned. Refusing whenever a later checkpoint exists would refuse most forks after a crash, which leaves a few. So a fork
+without `--fork-at` is refused if one is more than four commit intervals ahead, or is a complete final step.

@@ -80,7 +80,11 @@ class ClusterFork {
     const ForkPlan plan(request_, history, checked_commit);
     plan.AppendFork(checked_commit, last_step_, result_);
     if (!result_.is_repeated) CheckWorkers(plan.tokenizer());
-    if (!result_.is_repeated && request_.step) ListExpiringSteps();
+    if (!result_.is_repeated && request_.step) {
+      result_.expiring_steps = DescribeExpiringSteps(CollectPinInventory(), result_.history);
+    } else if (!result_.is_repeated && contacts_.front().status.run.phase == kPausedState) {
+      CheckLogHasLastStep(CollectPinInventory(), last_step_);
+    }
     if (result_.is_repeated) {
       WaitUntilSwitched();  // The workers that have the fork pass it on.
     } else if (!request_.is_dry_run) {
@@ -235,14 +239,14 @@ class ClusterFork {
     return commit;
   }
 
-  void ListExpiringSteps() {
+  PinInventory CollectPinInventory() {
     PinInventory inventory;
     QueryWorkers([&](const WorkerRoute& route) {
       const PinInventory reply = client_.AddPins(route, {});
       const std::lock_guard lock(mutex_);
       inventory.Merge(reply);
     });
-    result_.expiring_steps = DescribeExpiringSteps(inventory, result_.history);
+    return inventory;
   }
 
   // The workers keep the result until they have switched.

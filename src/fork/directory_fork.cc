@@ -75,11 +75,16 @@ ForkResult ForkDirectory(const ForkRequest& request) {
   const ForkPlan plan(request, history, commit);
   plan.AppendFork(commit, last_step, result);
   if (!result.is_repeated) CheckForkData(result.history, output_directory);
-  if (!result.is_repeated && request.step) {
+  if (!result.is_repeated) {
     PinInventory inventory;
-    for (const fs::path& directory : directories)
+    for (const fs::path& directory : directories) {
       inventory.Merge(ReadPinInventory(file_system, directory));
-    result.expiring_steps = DescribeExpiringSteps(inventory, result.history);
+    }
+    if (request.step) {
+      result.expiring_steps = DescribeExpiringSteps(inventory, result.history);
+    } else {
+      CheckLogHasLastStep(inventory, last_step);
+    }
   }
   if (request.is_dry_run) return result;
   if (!plan.file_list().sources.empty()) WriteTokenFileList(output_directory, plan.file_list());

@@ -6,6 +6,7 @@
 
 #include "fork/fork_definition.h"
 #include "fork/stored_mixtures.h"
+#include "store/abandoned_retention.h"
 
 namespace farpipe {
 
@@ -19,6 +20,16 @@ RunCommit SelectForkCommit(const ForkRequest& request, const StepCatalog& catalo
     throw Error("cannot fork at step {}: {}; the last commit is step {}", step, error.what(),
                 last_step);
   }
+}
+
+void CheckLogHasLastStep(const PinInventory& inventory, Step last_step) {
+  const std::set<StepId> steps = ListUnloggedSteps(inventory);
+  if (steps.empty()) return;
+  throw Error(
+      "the commit log ends at step {0}, but the run has checkpoints of step {1}, as after an older "
+      "backup was copied over it. Start the run until it has committed that step, or abandon it "
+      "with --fork-at {0}",
+      last_step, steps.rbegin()->step);
 }
 
 ForkPlan::ForkPlan(const ForkRequest& request, RunHistory history, const RunCommit& commit)

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "fork/fork_changes.h"
+#include "store/pin_inventory.h"
 #include "store/step_selection.h"
 
 namespace farpipe {
@@ -24,6 +25,10 @@ struct ForkResult {
 // Returns the commit that `request` names. `last_step` is the current run's last commit. Throws
 // Error.
 RunCommit SelectForkCommit(const ForkRequest& request, const StepCatalog& catalog, Step last_step);
+
+// For a fork without --fork-at. Throws Error if the checkpoints in `inventory`, whose run is not
+// advancing, show that the last commit in its logs is not the run's last step.
+void CheckLogHasLastStep(const PinInventory& inventory, Step last_step);
 
 class ForkPlan {
  public:

@@ -42,8 +42,30 @@ void DeleteAbandonedFile(FileSystem& file_system, const CheckpointFile& file) {
     file_system.SyncDirectory(file.path.parent_path());
 }
 
+std::set<StepId> ListUnloggedSteps(const PinInventory& inventory) {
+  // No process saves more checkpoint steps than this after the end of every commit log.
+  constexpr int64_t kMaxUncommittedStepCount = 4;
+  const int current_index = GetCurrentRunIndex(inventory.history);
+  Step last_step = inventory.history.empty() ? Step(0) : inventory.history.back().fork_step;
+  if (inventory.commit_steps.contains(current_index)) {
+    last_step = std::max(last_step, inventory.commit_steps.at(current_index));
+  }
+  const RetentionPolicy policy = inventory.policy.value_or(RetentionPolicy());
+  std::set<StepId> steps;
+  for (const auto& [id, stages] : inventory.stages) {
+    if (id.run_index != current_index || id.step <= last_step) continue;
+    if (id.step - last_step > kMaxUncommittedStepCount * policy.commit_every ||
+        (id.step == policy.final_step && inventory.IsComplete(id))) {
+      steps.insert(id);
+    }
+  }
+  return steps;
+}
+
 std::string DescribeExpiringSteps(PinInventory inventory, const RunHistory& history) {
+  const std::set<StepId> unlogged_steps = ListUnloggedSteps(inventory);
   inventory.DropUncommittedSteps();
+  for (const StepId id : unlogged_steps) inventory.stages.try_emplace(id);
   const std::set<StepId> pinned_steps = ListKeptSteps(inventory.pins, history);
   std::map<int, std::vector<Step>> steps_by_run;
   for (const auto& [id, stages] : inventory.stages) {

@@ -25,6 +25,11 @@ std::vector<CheckpointFile> ListExpiredAbandonedFiles(const StoreReader& reader,
 // Durable. Throws Error.
 void DeleteAbandonedFile(FileSystem& file_system, const CheckpointFile& file);
 
+// Returns the stored steps of the current lineage that follow its last commit, and that a fork must
+// not take for the leftovers of a crash: those that are too far ahead, so that the commit log must
+// have lost records, and a complete final step.
+std::set<StepId> ListUnloggedSteps(const PinInventory& inventory);
+
 // Returns the lines that name the steps of `inventory` which will expire after the last fork of
 // `history`, or an empty string.
 std::string DescribeExpiringSteps(PinInventory inventory, const RunHistory& history);

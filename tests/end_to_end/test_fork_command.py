@@ -2,6 +2,7 @@
 
 import os
 import pathlib
+import re
 import shutil
 import signal
 
@@ -14,6 +15,7 @@ from launched_run import (ENDLESS_RUN, FIXED_STAGES, TIMEOUT_SECONDS, check_succ
                           read_tree, run_farpipe, wait_until)
 from released_layouts import extract_layout
 from run_layout import list_checkpoint_paths, read_history
+from worker_cluster import FixedAddressGroup
 
 NEW_RATE = {"optimizer.learning_rate": 0.01}
 SHORT_RUN = {**ALL_SNAPSHOTS, "training.steps": 15}
@@ -189,6 +191,45 @@ def test_a_start_does_not_continue_a_run_that_is_forked_meanwhile(run, command):
     assert process.wait(TIMEOUT_SECONDS) == 1
     assert "was forked during this start" in run.log_path.read_text()
     assert read_tree(output) == files
+
+
+@pytest.mark.parametrize("command", ["train", "launch", "worker"])
+def test_a_log_that_a_backup_has_shortened_does_not_choose_the_step(run, command):
+    settings = {**ENDLESS_RUN, "model.layers_per_stage": [1], "checkpoint.snapshot_every": 100000}
+    group = FixedAddressGroup(run, settings, names="a")
+    run.configure(create_workers([1]), settings)
+    output = group.get_directory("a") if command == "worker" else run.output_directory
+    for is_backup in [True, False]:
+        step = len(read_commits(output)) + 10
+        if command == "worker":
+            group.start("a", 0)
+            group.wait_for_step("a", step)
+            group.kill("a")
+        else:
+            process = run.start_process([command, run.config_path, "--output", output,
+                                         "--threads", 1], run.log_path)
+            run.wait_for_step(step, process)
+            os.killpg(process.pid, signal.SIGKILL)
+            process.wait()
+        if is_backup:
+            shutil.copytree(output, run.directory / "backup")
+    if command != "worker":  # The uncommitted steps of a crash prevent no fork.
+        fork_directory(output, settings=NEW_RATE, arguments=["--dry-run"])
+    last_step = len(read_commits(output))
+    for path in [*output.glob("**/runs/*/commits/*"), *output.glob("**/runs/*/commit_copies/*")]:
+        path.unlink()
+    shutil.copytree(run.directory / "backup", output, dirs_exist_ok=True)
+    target = [output]
+    if command == "worker":
+        group.start_paused({"a": 0})
+        target = [group.get_address("a"), *group.secret_option]
+    result = run_farpipe("fork", *target, "--set=optimizer.learning_rate=0.01")
+    check_refusal(result, "but the run has checkpoints of step")
+    assert len(read_history(output)) == 1
+    log_step, stored_step = map(int, re.findall(r"step (\d+)", result.stderr))
+    assert stored_step >= last_step
+    result = check_success(run_farpipe("fork", *target, "--fork-at", log_step))
+    assert re.search(rf"--run 0 --step .*\b{stored_step}\b", result.stdout)
 
 
 def test_a_running_train_is_not_forked(run):
