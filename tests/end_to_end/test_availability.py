@@ -12,6 +12,7 @@ from known_bugs import expect_failure
 from launched_run import (ENDLESS_RUN, FIXED_STAGES, TIMEOUT_SECONDS, check_success, create_fault,
                           create_worker, create_workers, read_json_lines, run_farpipe, wait_until)
 from members import wait_for_members
+from run_layout import read_history
 
 
 class Workers:
@@ -215,10 +216,11 @@ def test_fork_counts_a_worker_that_switches_through_a_peer(run):
     with faults.patch_environment():
         workers.start_all()
     workers.wait_for_commits("b1")
-    faults.set_rules("write b1/fork errno 5")  # So b1 fails the command's request.
+    faults.set_rules("write b1/record errno 5")  # So b1 fails the command's request.
     result = check_success(run_farpipe("fork", workers.get_address("a0"), "--secret-file",
                                        workers.secret_path, "--set=optimizer.learning_rate=0.001"))
     assert result.stdout.endswith("3 workers have switched to it.\n")
+    assert [len(read_history(run.get_worker_directory(name))) for name in ["a0", "b1"]] == [2, 1]
 
 
 SMALL_STEPS = {"model.hidden_size": 16, "model.intermediate_size": 16,

@@ -50,7 +50,7 @@ def test_a_rollback_keeps_the_pins_after_it_and_can_be_undone(run):
     assert train_commits(run, "train", 20, {
         "training.steps": 22, "optimizer.learning_rate": 0.001})[:20] == original[:20]
     assert "step 20: stages 0 1 2, pinned" in list_pins(output)
-    assert "pinned in run" not in list_pins(output)
+    assert "rollback" not in list_pins(output)
     check_loss_curve(output)
 
 

@@ -126,7 +126,7 @@ def test_fork_during_a_stop_changes_nothing(run):
     faults.set_rules()
     assert client.wait(TIMEOUT_SECONDS) == 0
     assert group.wait_for_exit() == [3, 3]
-    assert not any(group.get_directory("b").glob("forks*"))
+    assert len(list(group.get_directory("b").glob("runs/*"))) == 1
 
 
 def test_commands_on_a_copy_do_not_reach_the_original(run):

@@ -35,7 +35,7 @@ def test_undoing_a_short_rollback_pins_nothing(run):
     # The rollback finishes, so it would delete the step that undoes it.
     list_pins(run.directory / "train", "--step", 24)
     train_commits(run, "train", 8, {"training.steps": 9})
-    list_pins(run.directory / "train", "--remove")
+    list_pins(run.directory / "train", "--remove", "--step", 24)
     fork_directory(run.directory / "train", 24, {"training.steps": 26}, ["--run", 1])
     train_commits(run)
     assert "pinned" not in list_pins(run.directory / "train")

@@ -118,6 +118,18 @@ def test_a_directory_that_was_mixed_before_its_migration_is_refused_unchanged(ru
     assert read_tree(run.output_directory) == files
 
 
+@pytest.mark.parametrize("has_run_json", [True, False])
+def test_a_fork_of_release_030_resumes_after_a_second_upgrade(run, has_run_json):
+    expected = extract_layout("train", run.directory)
+    output = run.output_directory
+    # Release 0.3.0 neither archives nor writes this file.
+    (output / "parents/1/run.backup.json").replace(output / "run.backup.json")
+    if not has_run_json:  # It was killed after the switch.
+        (output / "run.json").unlink()
+    finish_run(run, "train")
+    assert read_commits(output) == expected[2]
+
+
 def test_a_damaged_forks_json_is_replaced_from_the_other_directory(run):
     expected = extract_layout("launch", run.directory)
     for directory in [run.output_directory, run.get_worker_directory("s1a")]:

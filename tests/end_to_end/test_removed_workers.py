@@ -3,6 +3,7 @@
 import shutil
 
 from launched_run import check_success, create_workers, read_json_lines, run_farpipe
+from run_layout import get_run_directory
 
 
 def test_launch_resumes_from_a_commit_of_removed_workers(run):
@@ -18,8 +19,8 @@ def test_launch_resumes_from_a_commit_of_removed_workers(run):
             path.unlink()
         for path in [*directory.glob("runs/*/commits/*"), *directory.glob("events.*")]:
             path.unlink()
-    for path in run.output_directory.glob("workers/*/finished*"):
-        path.unlink()
+    for directory in (run.output_directory / "workers").iterdir():
+        (get_run_directory(directory) / "finished").unlink()
     check_success(run_farpipe(*arguments))
     events = [event for directory in directories for path in directory.glob("events.*")
               for event in read_json_lines(path)]

@@ -4,7 +4,7 @@ import shutil
 import signal
 
 import pytest
-from fork_helpers import ALL_SNAPSHOTS, evaluate, list_pins, train, train_commits
+from fork_helpers import ALL_SNAPSHOTS, evaluate, fork_directory, list_pins, train, train_commits
 from launched_run import check_success, run_farpipe
 
 DAMAGED_PATTERN = "state/runs/*/checkpoints/step000000005-stage0-*"
@@ -32,7 +32,7 @@ def test_an_interrupted_undo_of_a_rollback_keeps_the_pins(run, faults, rule):
     assert "replaying" not in check_success(train(run, "train", 20, settings)).stdout
     assert "step 12: stages 0 1 2, pinned" in list_pins(output)
     assert evaluate(output, "--step", 12)["digest"] == commits[11]["digest"]
-    assert "pinned in run" not in list_pins(output)
+    assert "rollback" not in list_pins(output)
 
 
 def test_a_fork_prefers_a_pinned_step_to_that_of_a_later_abandoned_run(run):
@@ -41,12 +41,14 @@ def test_a_fork_prefers_a_pinned_step_to_that_of_a_later_abandoned_run(run):
     commits = train_commits(run)
     check_success(run_farpipe("pin", output, "--step", "10,15"))
     roll_back(run, 18, 0.001)
-    roll_back(run, 8, 0.002)
+    # A start of this rollback would delete the steps of run 1.
+    fork_directory(output, 5, {"training.steps": 8, "optimizer.learning_rate": 0.002})
+    assert all(any(output.glob(f"state/runs/1-*/checkpoints/step{step:09}-*")) for step in [10, 15])
     for path in output.glob("state/runs/0-*/checkpoints/step000000010-stage0-*"):
         path.unlink()
     settings = {"training.steps": 16, "optimizer.learning_rate": 0.003}
     result = train(run, "train", 10, settings)
-    assert result.returncode == 1 and "step 10" in result.stderr
+    assert result.returncode == 1 and "step 10" in result.stderr, result.stdout
     assert train_commits(run, "train", 15, settings)[:15] == commits[:15]
 
 

@@ -154,3 +154,39 @@ def test_all_workers_resume_with_moved_data_after_two_forks(run):
     group.start_workers(STAGES, *format_overrides(LONGER_RUN), f"--set=data.train={path}")
     wait_until(lambda: len(group.read_commits("b")) > last_step + 2, "training continues")
     assert len(read_runs(group.get_directory("b"))) == 3
+
+
+def test_joiner_with_incomplete_data_does_not_roll_back(run):
+    group = FixedAddressGroup(run, {**write_data(run, 1, shard_count=2), **FIXED_STAGES,
+                                    "training.steps": 10}, names="ab")
+    group.start_workers(STAGES)
+    assert group.wait_for_exit() == [0, 0]
+    group.fork_paused(STAGES, LONGER_RUN, "--fork-at", 10)
+    group.start_workers(STAGES)
+    group.wait_for_step("b", 50, run_count=2)
+    options = format_overrides({**LONGER_RUN, **write_data(run, 1, name="copy")})
+    assert_start_is_refused(group, "c", *options)
+    group.wait_for_step("b", group.fork("a", NEW_RATE) + 20, run_count=3)
+    assert_start_is_refused(group, "c", *options)
+
+
+def test_moved_or_omitted_validation_data_does_not_repeat_a_fork(run):
+    """The second fork inherits its data from the first."""
+    group = create_started_group(run)
+    path = run.directory / "val2.bin"
+    write_shard(path, generate_tokens(2000, seed=9))
+    data = {**write_data(run, 3), "data.validation": [str(path)]}
+    for run_count, (step, settings) in enumerate([(10, data), (20, NEW_RATE)], start=2):
+        group.fork("a", settings, "--fork-at", step)
+        group.wait_for_step("b", 25, run_count)
+    runs = read_runs(group.get_directory("a"))
+    moved_path = shutil.copy(path, run.directory / "moved.bin")
+    group.kill("a")
+    group.start("a", 0, *format_overrides({**data, "data.validation": [str(moved_path)]}))
+    group.wait_for_step("a", len(group.read_commits("b")) + 10, run_count=3)
+    group.kill("a")
+    # No run has the fork's data.train with the file's data.validation.
+    group.start("a", 0, *format_overrides({"data.train": data["data.train"]}))
+    wait_until(lambda: group.processes["a"].poll() == 1 or "Joined run" in group.read_log("a"),
+               "a exits or joins")
+    assert [read_runs(group.get_directory(name)) for name in "ab"] == [runs, runs]

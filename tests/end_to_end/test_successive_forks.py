@@ -4,6 +4,7 @@ import json
 import shutil
 import signal
 
+import launched_run
 import pytest
 from fork_helpers import (ALL_SNAPSHOTS, WorkerGroup, create_data_setting, evaluate,
                           format_overrides, list_losses, list_pins, read_runs, run_fork,
@@ -82,7 +83,7 @@ def test_a_stale_paused_minority_does_not_fork_alone(run, has_new_address):
     assert read_run_ids(group, "a") == read_run_ids(group, "b") == read_run_ids(group, "c")
 
 
-def test_an_empty_worker_that_met_a_stale_worker_follows_the_fork(run):
+def test_an_empty_worker_that_met_a_stale_worker_follows_the_fork(run, monkeypatch):
     """F110, and a fork to new data by a worker that has missed a rollback."""
     stages = {"a": 0, "b": 1, "c": 0}
     group = FixedAddressGroup(run, {**ENDLESS_RUN, **FIXED_STAGES, **ALL_SNAPSHOTS}, names="abcd")
@@ -96,6 +97,7 @@ def test_an_empty_worker_that_met_a_stale_worker_follows_the_fork(run):
     group.start("d", 1, "--paused", join="a")
     group.wait_for_pause("ad")
     assert group.query("fork", "d", "--fork-at", 10).returncode == 1
+    monkeypatch.setattr(launched_run, "TIMEOUT_SECONDS", 30)
     group.start_workers({"b": 1, "c": 0}, "--paused", join="abc")
     for name in "ad":
         group.wait_for_step(name, 0, run_count=2)
@@ -122,7 +124,24 @@ def test_an_empty_replacement_forks_to_new_data_at_the_step_of_an_earlier_fork(r
         shutil.rmtree(group.get_directory("a"))
 
 
-def test_paused_workers_fork_a_run_with_a_guest_stage(run):
+def test_workers_return_to_an_earlier_fork_of_the_same_step(run):
+    group = FixedAddressGroup(run, {**ALL_SNAPSHOTS, "training.steps": 5}, names=STAGES)
+    group.start_workers(STAGES)
+    assert group.wait_for_exit() == [0, 0]
+    commits_by_fork = []
+    for microbatch_count, options in [(6, []), (2, []), (6, ["--force"])]:
+        settings = {"training.steps": 7, "training.microbatches": microbatch_count}
+        group.fork_paused(STAGES, settings, "--fork-at", 5, *options)
+        group.start_workers(STAGES, *format_overrides(settings))
+        assert group.wait_for_exit() == [0, 0]
+        commits_by_fork.append(group.read_commits("b"))
+        runs = read_runs(group.get_directory("b"))
+        assert len(runs) == len(commits_by_fork) + 1
+        assert f"training.microbatches = {microbatch_count}" in runs[-1]["definition"]
+    assert commits_by_fork[0] == commits_by_fork[2] != commits_by_fork[1]
+
+
+def test_paused_workers_fork_a_run_with_a_guest_stage(run, monkeypatch):
     group = FixedAddressGroup(run, {**ENDLESS_RUN, **ALL_SNAPSHOTS,
                                     "model.layers_per_stage": [1, 3],
                                     "runtime.rebalance_delay_ms": 2000})
@@ -138,6 +157,7 @@ def test_paused_workers_fork_a_run_with_a_guest_stage(run):
     check_success(group.query("stop", "a"))
     assert group.wait_for_exit() == [3, 3, 3]
     stages = dict.fromkeys("acd", 0)
+    monkeypatch.setattr(launched_run, "TIMEOUT_SECONDS", 30)
     group.fork_paused(stages, NEW_RATE, "--fork-at", fork_step)
     group.start_workers(stages)
     group.wait_for_step("a", fork_step + 5, run_count=2)

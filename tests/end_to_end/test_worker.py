@@ -10,7 +10,7 @@ import stat
 import pytest
 from launched_run import (ENDLESS_RUN, TIMEOUT_SECONDS, check_success, create_workers,
                           read_json_lines, read_tree, run_farpipe, wait_until)
-from run_layout import get_run_directory
+from run_layout import RECORD_NAMES, get_run_directory
 
 
 class ManualCluster:
@@ -157,8 +157,8 @@ def test_terminated_worker_refuses_another_run_and_rejoins_its_own(run, cluster)
     assert read_tree(directory) == tree
 
     commit_count = len(cluster.read_commits(1))
-    for path in [get_run_directory(directory) / "record.json", directory / "run.json",
-                 directory / "address"]:  # As after a power loss.
+    for path in [*(get_run_directory(directory) / name for name in RECORD_NAMES),
+                 directory / "run.json", directory / "address"]:  # As after a power loss.
         path.write_bytes(b"\0" * 20)
     cluster.start_worker(1)
     wait_until(lambda: len(cluster.read_commits(1)) > commit_count + 5, "the run continues")

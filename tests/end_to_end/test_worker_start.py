@@ -116,8 +116,8 @@ def test_a_worker_that_missed_a_fork_learns_it_before_the_next(group):
     group.wait_for_step("b", live_step + 2, run_count=2)
     group.kill("a", "b")
     group.start_paused({"c": 0})
-    assert group.query("fork", "c", f"--fork-at={step}", *format_overrides(LONGER_RUN)).returncode
-    assert list_fork_steps(group, "c") == []
+    result = group.query("fork", "c", f"--fork-at={step}", *format_overrides(LONGER_RUN))
+    assert result.returncode == 1 and list_fork_steps(group, "c") == []
     group.kill("c")
     group.fork_paused(stages, {**settings, **LONGER_RUN}, f"--fork-at={step}")
     group.start_workers(stages)
