@@ -32,3 +32,6 @@ positions. And no `--set data.train` could name the files from before such a gro
 The same tests copied an old backup over a finished run. That shortened its log, so `fork` took step 21 for the last commit, and retention deleted
 the final step 200 as abandoned. Refusing whenever a later checkpoint exists would refuse most forks after a crash, which leaves a few. So a fork
 without `--fork-at` is refused if one is more than four commit intervals ahead, or is a complete final step.
+
+A fork that named only `data.train` also took files that had been added to `data.validation`. Keeping the recorded files would need running
+workers to learn a list before the fork exists, so the fork is refused until it names both.

@@ -168,7 +168,8 @@ class ChangeSelector {
     }
     Config config{.data = SelectFileData()};
     if (setting == changes_.overridden_settings.end()) return config.data;
-    if (config.data.train.empty()) config.data = FindBaseData();
+    inherits_patterns_ = config.data.train.empty();
+    if (inherits_patterns_) config.data = FindBaseData();
     if (config.data.train.empty() &&
         !(IsOverridden("data.train") && IsOverridden("data.validation"))) {
       throw Error("to change {}, pass CONFIG, or set both data.train and data.validation",
@@ -179,12 +180,36 @@ class ChangeSelector {
     return config.data;
   }
 
+  // The patterns that --set does not name may match other files than the base run has read.
+  void CheckUnnamedFiles() const {
+    const RunRecord& base = history_.at(changes_.base_index);
+    const DataIdentity& data = changes_.data;
+    if (base.mixture.empty() || data.file_list.sources.empty()) return;
+    const auto is_grown = [&](const SourceGrowth& growth) {
+      return std::ranges::count(data.mixture, growth.digest, &MixtureSource::digest) >
+             std::ranges::count(base.mixture, growth.digest, &MixtureSource::digest);
+    };
+    const char* name = nullptr;
+    if (!IsOverridden("data.validation") &&
+        !HasData(base, ComputeDataDigest(base.mixture, data.file_list.sources.back().digest))) {
+      name = "data.validation";
+    } else if (!IsOverridden("data.train") && std::ranges::any_of(data.growths, is_grown)) {
+      name = "data.train";
+    }
+    if (name == nullptr) return;
+    throw Error(
+        "{0} now matches other files than the run has read, and the fork does not name it; add "
+        "--set {0} with the patterns or the files that the fork should read",
+        name);
+  }
+
   void SelectData() {
     const RunRecord& base = history_.at(changes_.base_index);
     const RunRecord& current = history_.back();
     changes_.config.data = SelectNamedData();
     if (!changes_.config.data.train.empty()) {
       changes_.data = Identify(changes_.config.data, /*adds_files=*/true);
+      if (inherits_patterns_) CheckUnnamedFiles();
       changes_.data_overrides = HasData(current, changes_.data.digest)
                                     ? current.data_overrides
                                     : ListDataSettings(changes_.config);
@@ -208,6 +233,7 @@ class ChangeSelector {
   const ForkRequest& request_;
   const RunHistory& history_;
   ForkChanges changes_;
+  bool inherits_patterns_ = false;  // --set changes a part of the base run's [data] table.
 };
 
 }  // namespace

@@ -111,6 +111,23 @@ def test_a_grown_source_survives_a_second_fork_and_can_be_rolled_back(run, monke
     assert list_losses(train_commits(run)) == list_losses(parent)
 
 
+@pytest.mark.parametrize("name, other_name", [("train", "validation"), ("validation", "train")])
+def test_a_fork_does_not_take_added_files_of_a_setting_that_it_omits(run, monkeypatch, name,
+                                                                     other_name):
+    monkeypatch.chdir(run.directory)
+    data = {"data.train": ["train*.bin"], "data.validation": ["val*.bin"]}
+    run.configure([], {**SHORT_RUN, **data})
+    train_commits(run)
+    paths = {"train": "train2.bin", "validation": "val2.bin"}
+    create_data_setting(run, paths[name], seed=3)
+    fork_directory("train", settings={f"data.{name}": data[f"data.{name}"]},
+                   arguments=["--dry-run"])
+    create_data_setting(run, paths[other_name], seed=4)
+    check_refusal(run_fork("train", settings={f"data.{name}": data[f"data.{name}"]}),
+                  f"data.{other_name} now matches other files")
+    fork_directory("train", settings=data)
+
+
 def test_a_running_launch_returns_to_the_data_of_its_parent(run):
     run.configure(create_workers([1]),
                   {**ENDLESS_RUN, **ALL_SNAPSHOTS, "model.layers_per_stage": [1]})
