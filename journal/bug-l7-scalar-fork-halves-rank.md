@@ -27,6 +27,6 @@ The default fork to 16x with 4,096 tokens per step also went from rank 64 to 56 
 | Rank 64 | +1.8, +1.4, +1.5% | +2.1, +1.5, +1.6% |
 | Rank 56 | +1.5, +1.4, +1.1% | +1.7, +1.2, +1.3% |
 
-`test_doubling_the_ratio_keeps_the_loss_within_one_percent` is expected to fail.
+`test_doubling_the_ratio_keeps_the_loss_within_one_percent` is expected to fail. On its generated corpus, the fork to rank 56 is 7.8% behind its parent after 20 steps.
 
 **Test.** `test_fork_that_doubles_the_scalar_ratio_keeps_the_rank` and `test_stored_fork_replays_from_its_origin`.

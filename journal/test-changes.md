@@ -223,7 +223,7 @@ add noise. `test_pytorch_reference.py` is the test of the requirement that gradi
 | --- | --- | --- | --- |
 | `test_standard_model_meets_its_ratio_with_validation_messages` | The ratio is at least 6.2, and is expected to miss 8 | It is at least 8 | |
 | `test_fork_keeps_the_rank_if_the_given_bits_meet_the_ratio` | A fork to `bits = 6` lowers the rank | `test_fork_is_refused_until_it_names_the_lower_rank`: that fork is refused, and lowers the rank once it names it | |
-| `test_doubling_the_ratio_keeps_the_loss_within_one_percent` | The fork lowers rank 64 to 56 without naming it | It names rank 56. The limit and the expected failure are the same | |
+| `test_doubling_the_ratio_keeps_the_loss_within_one_percent` | The fork lowers rank 64 to 56 without naming it, on Python's standard library; either outcome passes | It names rank 56, on a generated corpus. The limit is the same, and the expected failure is strict | |
 | `QuantizerTest`, the `transform` rows | The error budgets of the default code | The same budgets with `unit_slope = false`, as stored runs have it. Three new rows have it on: it raises the squared error by design | |
 
 ### Per-run directories
