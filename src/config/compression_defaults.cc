@@ -25,12 +25,20 @@ bool CompressesAnyBoundary(const CompressionSettings& compression) {
 }
 
 // A table is no larger than a layer's attention matrices, unless it is small anyway.
-int ComputeAnchorRank(const ModelSettings& model) {
+int ComputeAnchorRank(const ModelSettings& model, bool is_full_width = false) {
   constexpr int64_t kSmallTableSize = 1 << 20;
   const int64_t hidden_size = model.hidden_size;
   const int64_t max_rank =
       std::max(4 * hidden_size * hidden_size, kSmallTableSize) / model.vocab_size;
-  return static_cast<int>(std::min(hidden_size / 2, max_rank >= 8 ? max_rank / 8 * 8 : max_rank));
+  return static_cast<int>(std::min(is_full_width ? hidden_size : hidden_size / 2,
+                                   max_rank >= 8 ? max_rank / 8 * 8 : max_rank));
+}
+
+// At these widths, half-width tables cost some seeds over 3% (journal/bug-l1-narrow-subspaces.md).
+bool NeedsFullWidthAnchors(const RunDefinition& definition) {
+  const int hidden_size = definition.model.hidden_size;
+  return definition.compression.high_rank && definition.optimizer.name == "muon" &&
+         hidden_size >= 64 && hidden_size < 128;
 }
 
 bool StartsSubspaceWithAdamW(const RunDefinition& definition) {
@@ -95,7 +103,7 @@ void SetDefaultCalibrationSteps(RunDefinition& definition) {
 
 void SetDefaultAnchorRank(RunDefinition& definition) {
   int rank = definition.starting_point.anchor_rank;
-  if (rank == 0) rank = ComputeAnchorRank(definition.model);
+  if (rank == 0) rank = ComputeAnchorRank(definition.model, NeedsFullWidthAnchors(definition));
   // 0 stands for half of the hidden size.
   if (rank != definition.model.hidden_size / 2 && !definition.compression.standard_model) {
     definition.compression.anchor_rank = rank;

@@ -4,6 +4,7 @@ import json
 import os
 import pathlib
 import sysconfig
+import tomllib
 
 import pytest
 
@@ -61,6 +62,14 @@ def test_default_compression_loses_at_most_three_percent(run):
         "checkpoint.commit_every": 100, "training.seed": 1})
     loss_ratio = compute_loss_ratio(run)
     assert loss_ratio <= 1.03
+
+
+@pytest.mark.parametrize("hidden_size, anchor_rank", [(64, 64), (128, 0)])  # 0 is half the width.
+def test_only_a_narrow_subspace_has_anchors_of_full_width(run, hidden_size, anchor_rank):
+    configure_default_compression(run, {"model.hidden_size": hidden_size, "training.steps": 1})
+    check_success(train(run))
+    config = tomllib.loads((run.directory / "train/resolved_config.toml").read_text())
+    assert config["compression"]["anchor_rank"] == anchor_rank
 
 
 @long_test
