@@ -35,3 +35,10 @@ without `--fork-at` is refused if one is more than four commit intervals ahead, 
 
 A fork that named only `data.train` also took files that had been added to `data.validation`. Keeping the recorded files would need running
 workers to learn a list before the fork exists, so the fork is refused until it names both.
+
+Runs of earlier releases have no list of their token files. The search for them first covered only directories and the fork's own patterns, so
+a fork by address, or one that appended a pattern, read the old files again. It now tries the base run's patterns and each prefix of the fork's.
+
+Two limits remain. A worker whose disk was restored from before a fork counts in the majority, so a second fork without the other holders of the
+first gives conflicting histories, which both sides report. And a start compares its data as a whole, so it refuses one fork's `data.train`
+with another's `data.validation`.

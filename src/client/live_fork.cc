@@ -127,8 +127,9 @@ class ClusterFork {
     return !result_.absent_workers.empty() && std::ranges::none_of(contacts_, is_current);
   }
 
-  // Two majorities share a worker, so a second fork of such workers always extends the first.
-  // An empty replacement knows only what its peers have told it, and does not count.
+  // Two majorities share a worker, so a second fork of such workers extends the first, unless that
+  // worker's disk was restored in between. An empty replacement knows only what its peers have told
+  // it, and does not count.
   void CheckHistoryIsKnown() const {
     if (!MayBeStale() || request_.is_forced || holder_count_ > std::ssize(result_.absent_workers)) {
       return;

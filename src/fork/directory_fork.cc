@@ -87,7 +87,7 @@ ForkResult ForkDirectory(const ForkRequest& request) {
     }
   }
   if (request.is_dry_run) return result;
-  if (!plan.file_list().sources.empty()) WriteTokenFileList(output_directory, plan.file_list());
+  plan.WriteFileLists(output_directory);
   directories.push_back(output_directory);
   for (const fs::path& directory : directories) {
     try {

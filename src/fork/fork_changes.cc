@@ -107,6 +107,29 @@ class ChangeSelector {
                             {.file_lists = request_.file_lists, .logs_notes = false});
   }
 
+  // An earlier release recorded no list, so the base run's files are sought among the matches of
+  // its own patterns, and of the fork's without the last ones. Returns an empty list if that fails.
+  TokenFileList FindBaseFiles(Config config) const {
+    const RunRecord& base = history_.at(changes_.base_index);
+    std::vector<DataConfig> candidates = {FindBaseData(), request_.file_config.data};
+    for (DataConfig data = config.data; !data.train.empty(); data.train.pop_back()) {
+      if (!data.train_weights.empty()) data.train_weights.resize(data.train.size());
+      candidates.push_back(data);
+    }
+    for (const DataConfig& data : candidates) {
+      config.data = data;
+      try {
+        const RunInputs inputs =
+            OpenWorkerInputs(config, request_.record_directory, /*is_existing_run=*/true,
+                             {.data_digest = base.data_digest, .logs_notes = false});
+        if (HasData(base, inputs.dataset->digest())) return inputs.dataset->file_list();
+      } catch (const Error&) {
+        continue;
+      }
+    }
+    return {};
+  }
+
   // Opens every file that the patterns match now.
   DataIdentity IdentifyAllFiles(const Config& config) const {
     const fs::path& directory = request_.record_directory;
@@ -115,10 +138,14 @@ class ChangeSelector {
     std::vector<TokenFileList> lists = request_.file_lists;
     if (!directory.empty()) {
       lists = ParseTokenFileLists(ReadStoredInputs(directory, InputKind::kTokenFiles));
-      // An earlier release recorded no list, so its files are sought among the matches.
-      if (lists.empty() && !HasData(history_.at(changes_.base_index), data.digest)) {
-        lists.push_back(OpenRecordedFiles(config).dataset->file_list());
-      }
+    }
+    const auto is_base = [&](Digest digest) {
+      return HasData(history_.at(changes_.base_index), digest);
+    };
+    if (!is_base(data.digest) &&
+        std::ranges::none_of(lists, is_base, &TokenFileList::data_digest)) {
+      data.base_file_list = FindBaseFiles(config);
+      lists.push_back(data.base_file_list);
     }
     data.growths = ListGrownSources(lists, data.file_list);
     return data;
@@ -190,8 +217,7 @@ class ChangeSelector {
              std::ranges::count(base.mixture, growth.digest, &MixtureSource::digest);
     };
     const char* name = nullptr;
-    if (!IsOverridden("data.validation") &&
-        !HasData(base, ComputeDataDigest(base.mixture, data.file_list.sources.back().digest))) {
+    if (!IsOverridden("data.validation") && HasOtherValidationData(base, data)) {
       name = "data.validation";
     } else if (!IsOverridden("data.train") && std::ranges::any_of(data.growths, is_grown)) {
       name = "data.train";
@@ -295,6 +321,11 @@ std::vector<std::string> ListDifferentSettings(const RunRecord& run, const RunRe
     }
   }
   return lines;
+}
+
+bool HasOtherValidationData(const RunRecord& run, const DataIdentity& data) {
+  if (run.mixture.empty() || data.file_list.sources.empty()) return !HasData(run, data.digest);
+  return !HasData(run, ComputeDataDigest(run.mixture, data.file_list.sources.back().digest));
 }
 
 bool HasSameData(const RunRecord& run, const RunRecord& fork) {

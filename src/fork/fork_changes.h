@@ -39,6 +39,7 @@ struct DataIdentity {
   TokenFileList file_list;    // Empty if the files were not opened.
   std::string file_mismatch;  // See SelectedData.
   std::vector<SourceGrowth> growths;
+  TokenFileList base_file_list;  // Empty unless the fork had to search for its base run's files.
 };
 
 // Reads the data that `config`, a result of ReadConfig, names for a fork of `history`.
@@ -74,6 +75,8 @@ ForkChanges SelectForkChanges(const ForkRequest& request, const RunHistory& hist
 // Returns the "table.key = value" lines of `run` that `other` does not have, without
 // training.int8_version, which every fork sets.
 std::vector<std::string> ListDifferentSettings(const RunRecord& run, const RunRecord& other);
+// If the digests of the sources are unknown, any change of the data counts.
+bool HasOtherValidationData(const RunRecord& run, const DataIdentity& data);
 // Whether both have the same data. `run` may lack its data digest.
 bool HasSameData(const RunRecord& run, const RunRecord& fork);
 

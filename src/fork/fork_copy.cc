@@ -90,8 +90,7 @@ void CopyCheckpoint(const std::vector<StoreReader>& sources, const CommitRecord&
 }
 
 void WriteCopy(const fs::path& source_directory, const RunHistory& history,
-               const CommitRecord& origin, const TokenFileList& file_list,
-               const fs::path& output_directory) {
+               const CommitRecord& origin, const ForkPlan& plan, const fs::path& output_directory) {
   FileSystem& file_system = GetPosixFileSystem();
   const fs::path staging_directory = output_directory / kStagingDirectoryName;
   CreateDurableDirectory(file_system, staging_directory);
@@ -111,7 +110,7 @@ void WriteCopy(const fs::path& source_directory, const RunHistory& history,
     for (const char* name : kInputDirectoryNames)
       CopyDirectory(directory / name, output_directory / name);
   }
-  if (!file_list.sources.empty()) WriteTokenFileList(output_directory, file_list);
+  plan.WriteFileLists(output_directory);
   {
     Store store(file_system, staging_directory, history.front().run_id, history);
     store.Open(/*max_recent_commits=*/1);
@@ -150,8 +149,7 @@ ForkResult CopyFork(ForkRequest request, const fs::path& output_directory) {
   CreateDurableDirectory(GetPosixFileSystem(), fs::absolute(output_directory));
   const auto lock = GetPosixFileSystem().LockDirectory(output_directory);
   CheckOutputIsEmpty(source, output_directory);
-  WriteCopy(source, result.history, commit.record, plan.file_list(),
-            fs::absolute(output_directory));
+  WriteCopy(source, result.history, commit.record, plan, fs::absolute(output_directory));
   return result;
 }
 

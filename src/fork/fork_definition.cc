@@ -123,7 +123,7 @@ RunRecord CreateFork(const RunHistory& history, const RunCommit& commit, ForkCha
   const RunRecord& base = history.at(changes.base_index);
   RunDefinition inherited = ParseDefinition(base.definition);
   if (inherited.training.validation_microbatches == 0 && !config.data.validation.empty() &&
-      !HasData(base, data_digest)) {
+      HasOtherValidationData(base, changes.data)) {
     inherited.training.validation_microbatches = TrainingSettings().validation_microbatches;
   }
   // Without data paths, ResolveDefinition takes the count from `inherited` even if it is given.

@@ -55,6 +55,12 @@ void ForkPlan::AppendFork(const RunCommit& commit, Step last_step, ForkResult& r
   result.history.push_back(fork);
 }
 
+void ForkPlan::WriteFileLists(const std::filesystem::path& directory) const {
+  for (const TokenFileList* list : {&changes_.data.base_file_list, &changes_.data.file_list}) {
+    if (!list->sources.empty()) WriteTokenFileList(directory, *list);
+  }
+}
+
 bool ForkPlan::IsRepeated(const RunRecord& fork, Step last_step) const {
   const RunRecord& current = history_.back();
   // Without a commit of its own, there is nothing that --force could roll back.

@@ -40,7 +40,8 @@ class ForkPlan {
   // setting that the abandoned forks changed, or if the fork would repeat a rollback.
   void AppendFork(const RunCommit& commit, Step last_step, ForkResult& result) const;
 
-  const TokenFileList& file_list() const { return changes_.data.file_list; }
+  // Durably records the token files that the plan has opened.
+  void WriteFileLists(const std::filesystem::path& directory) const;
   const DataTokenizer& tokenizer() const { return changes_.data.tokenizer; }
 
  private:

@@ -128,6 +128,37 @@ def test_a_fork_does_not_take_added_files_of_a_setting_that_it_omits(run, monkey
     fork_directory("train", settings=data)
 
 
+@pytest.mark.parametrize("patterns", [["train*.bin"], ["train.bin", "train2.bin"]], ids=str)
+@pytest.mark.parametrize("is_address", [False, True])
+def test_a_fork_finds_the_files_of_a_run_without_a_list(run, monkeypatch, patterns, is_address):
+    """As in a run of release 0.3.1. The fork must not read the first file from its start."""
+    monkeypatch.chdir(run.directory)
+    group = FixedAddressGroup(run, SHORT_RUN, names="a")
+    train_commits(run, "expected")
+    if is_address:
+        group.start("a", None)
+        assert group.wait_for_exit() == [0]
+    else:
+        train_commits(run)
+    output = group.get_directory("a") if is_address else run.directory / "train"
+    shutil.rmtree(output / "inputs")
+    create_data_setting(run, "train2.bin", seed=3)
+    settings = {"training.steps": 20, "data.train": patterns}
+    if is_address:
+        group.fork_paused({"a": None}, settings, run.config_path)
+    else:
+        fork_directory(output, settings=settings)
+    fork_directory("expected", settings=settings)
+    assert read_history(output)[1]["run_id"] == read_history("expected")[1]["run_id"]
+
+
+def test_a_data_fork_keeps_validation_turned_off(run):
+    run.configure([], {**SHORT_RUN, "training.validation_microbatches": 0})
+    train_commits(run)
+    commits = train_commits(run, "train", 10, create_data_setting(run, "fork.bin", seed=3))
+    assert "validation_loss" not in commits[-1]
+
+
 def test_a_running_launch_returns_to_the_data_of_its_parent(run):
     run.configure(create_workers([1]),
                   {**ENDLESS_RUN, **ALL_SNAPSHOTS, "model.layers_per_stage": [1]})
