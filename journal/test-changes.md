@@ -251,4 +251,8 @@ Tests that only have new paths, or `farpipe fork` in place of `--fork-at`, are n
 | --- | --- | --- | --- |
 | `test_run_cannot_outpace_the_fault_schedule_of_a_starved_launcher` | The launcher is suspended for 2 s | Until the worker blocks on its report or exits. The assertions are the same | |
 | `wait_until`, `LaunchedRun.wait_for_step` | A wait ends at its timeout | It also fails, with the log, once a process has crashed, a required one has exited or none is left | |
+| `history_load.py` | Restarts stopped workers with `--fork-at`, removes `parents/`, exports `parents/N`, and damages `forks.json` and `identity.json` | Forks them with `--paused`, copies an old backup over a directory, exports with `--run`, and damages `record.json` and `inputs/`. Starts repeat earlier forks' options, and pins also go by address | |
+| `history_checker.py` | Every worker ends with status 0. A crash during a switch is not checked | Status 5 too, if the last line names only steps whose last copy a disk fault destroyed. Every crash is checked. The phase `paused` is valid only during a paused fork | |
+| `history_reference.py` | A fork has the settings of all earlier requests | Those of its origin and its own request, and without `--fork-at` those of a fork that has no commit. It is queried every 800 steps, since seed 7005 outlasted its retention | |
+| The tests of A114 and L7 | Accept either outcome | Must fail while the bug is open | |
 | `make test-tsan` | Runs the simulator's scenarios and the planner's agreement tests, which have one thread | Runs only `seed_test.cc` of them, which has several. `make test` and `make test-asan` run the same tests as before | |

@@ -17,6 +17,9 @@ SETTLE_SECONDS = 3
 LONG_FAULT_SECONDS = 20
 SEQUENCE_LENGTH = 32
 FORK_PATTERN = re.compile(r"Run (\w+) is a fork of run (\w+) at step (\d+)")
+UNMIRRORED_END_PATTERN = re.compile(
+    r"The final step is in each of the sites [^.]*\. Step ([\d, ]+) is not mirrored[^.]*\."
+)
 PHASES = {
     "starting",
     "training",
@@ -718,6 +721,15 @@ class Checker:
                     f"{request['stdout'].strip()} after step {computed_step} was computed",
                 )
 
+    def is_valid_end(self, exit_event):
+        """Status 5 is right only for steps of which a disk fault has destroyed the last copy."""
+        match = UNMIRRORED_END_PATTERN.fullmatch(exit_event["last_line"])
+        if exit_event["status"] != 5 or not match:
+            return exit_event["status"] == 0
+        return set(map(int, match[1].split(", "))) <= {
+            entry[0] for event in self.list_events("disk") for entry in event["only_copies"]
+        }
+
     def check_exits(self):
         for event in self.list_events("exit"):
             start_time = next(
@@ -735,7 +747,7 @@ class Checker:
             if not (
                 event["status"] in (-9, -15)
                 or (event["status"] == 3 and follows_stop)
-                or (event["status"] == 0 and follows_final_fork)
+                or (self.is_valid_end(event) and follows_final_fork)
             ):
                 check = (
                     "P39 lock_conflict"
@@ -775,7 +787,7 @@ class Checker:
             }:
                 self.add_violation("P37 never_mirrored", event, str(alerts))
         for event in self.list_events("finish"):
-            if set(event["statuses"].values()) != {0}:
+            if not set(event["statuses"].values()) <= {0, 5}:  # check_exits judges status 5.
                 self.add_violation(
                     "P13 no_finish",
                     event,
@@ -823,7 +835,9 @@ class Checker:
                 )
 
     def has_finished(self):
-        return any(set(event["statuses"].values()) == {0} for event in self.list_events("finish"))
+        return any(
+            set(event["statuses"].values()) <= {0, 5} for event in self.list_events("finish")
+        )
 
     def check_directories(self):
         for directory in self.directories:

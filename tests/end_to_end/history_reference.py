@@ -14,6 +14,17 @@ from history_cluster import (
 )
 from launched_run import BINARY, check_success, run_farpipe
 
+# The reference is queried this often, because it retains only the last 1,000 steps.
+SEGMENT_STEPS = 800
+
+
+def copy_origin(source, target, step):
+    """Copies an output directory with only the checkpoints of `step`, unless `target` exists."""
+    prefix = f"step{step:09}-"
+    if not target.exists():
+        shutil.copytree(source, target, ignore=lambda _, names: [
+            name for name in names if name.endswith(".checkpoint") and not name.startswith(prefix)])
+
 
 class ReferenceRecorder:
     def __init__(self, load):
@@ -105,16 +116,6 @@ class ReferenceRecorder:
                     if fork_requests[rate]["step"] or run["parent_index"] == index - 1:
                         settings = {}
                     settings.update(fork_requests[rate]["settings"])
-                    prefix = f"step{run['fork_step']:09}-"
-                    shutil.copytree(
-                        root / str(run["parent_index"]),
-                        output,
-                        ignore=lambda _, names: [
-                            name
-                            for name in names
-                            if name.endswith(".checkpoint") and not name.startswith(prefix)
-                        ],
-                    )
                     check_success(
                         run_farpipe(
                             "fork",
@@ -124,28 +125,20 @@ class ReferenceRecorder:
                             *(f"--set={key}={value}" for key, value in settings.items()),
                         )
                     )
-                message = self.train_reference(
-                    output, max(last_steps[index], run["fork_step"]) + 15
-                )
-                commits = {
-                    commit["step"]: commit
-                    for commit in read_intact_commits(output / "commits.jsonl")
-                }
-                results = {}
-                for request in requests:
-                    step = request["step"] or request["reply"]["step"]
-                    key = f"{request['command']} {step}"
-                    is_candidate = (
-                        request["command"] == "generate"
-                        or commits.get(step, {}).get("digest") == request["reply"]["digest"]
-                    )
-                    if (
-                        step > run["fork_step"]
-                        and step in commits
-                        and is_candidate
-                        and key not in results
-                    ):
-                        results[key] = self.query_reference(output, request["command"], step)
+                results, states = {}, set()
+                last_step = max(last_steps[index], run["fork_step"]) + 15
+                for step in [*range(run["fork_step"], last_step, SEGMENT_STEPS)[1:], last_step]:
+                    message = self.train_reference(output, step)
+                    commits = {
+                        commit["step"]: commit
+                        for commit in read_intact_commits(output / "commits.jsonl")
+                        if commit["step"] > run["fork_step"]
+                    }
+                    self.add_results(output, requests, commits, results)
+                    states.update(map(tuple, list_checkpoints(output / "state")))
+                    for later_index, later in enumerate(runs[index + 1:], index + 1):
+                        if later["parent_index"] == index and later["fork_step"] in commits:
+                            copy_origin(output, root / str(later_index), later["fork_step"])
                 self.record_event(
                     "reference",
                     index=index,
@@ -154,15 +147,22 @@ class ReferenceRecorder:
                     message=message,
                     run_id=json.loads((output / "run.json").read_text())["run_id"],
                     results=results,
-                    commits=[commit for step, commit in commits.items() if step > run["fork_step"]],
-                    states=[
-                        entry
-                        for entry in list_checkpoints(output / "state")
-                        if entry[0] > run["fork_step"]
-                    ],
+                    commits=list(commits.values()),
+                    states=[list(entry) for entry in sorted(states) if entry[0] > run["fork_step"]],
                 )
         finally:
             shutil.rmtree(root, ignore_errors=True)
+
+    def add_results(self, output, requests, commits, results):
+        """Adds the answers to the `requests` that concern `commits` and are not in `results`."""
+        for request in requests:
+            step = request["step"] or request["reply"]["step"]
+            key = f"{request['command']} {step}"
+            if step in commits and key not in results and (
+                request["command"] == "generate"
+                or commits[step]["digest"] == request["reply"]["digest"]
+            ):
+                results[key] = self.query_reference(output, request["command"], step)
 
     def query_reference(self, output, command, step):
         arguments = {

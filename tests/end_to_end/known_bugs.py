@@ -5,15 +5,14 @@ import pytest
 
 
 @contextlib.contextmanager
-def expect_failure(bug_id, is_deterministic=True):
+def expect_failure(bug_id):
     """Ends the test as xfailed if the block raises AssertionError.
 
     The block holds only the bug's own assertion, so that a failed set-up fails the test. A block
-    that passes fails the test too, unless the bug depends on timing (is_deterministic=False).
+    that passes fails the test too.
     """
     try:
         yield
     except AssertionError as error:
         pytest.xfail(f"bug {bug_id}: {error}")
-    if is_deterministic:
-        pytest.fail(f"bug {bug_id} no longer shows: remove this mark and the README's known issue")
+    pytest.fail(f"bug {bug_id} no longer shows: remove this mark and the README's known issue")

@@ -168,3 +168,11 @@ def test_rejects_an_abandoned_step_that_nobody_pinned(events):
     checker.list_requests("export")[-1].update(
         step=259, reply=reply, stderr="note: step 259 is the pinned one from before a rollback")
     assert "P92 abandoned_model" in [check for check, _ in checker.find_violations()]
+
+
+def test_rejects_exit_status_5_for_a_step_that_no_fault_destroyed(events):
+    checker = Checker(events)
+    checker.list_events("exit")[-1].update(
+        status=5, last_line="The final step is in each of the sites site0, site1. Step 7 is not "
+        "mirrored, so releasing a site may lose it.")
+    assert "P72 exit_status" in [check for check, _ in checker.find_violations()]
