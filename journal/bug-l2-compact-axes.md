@@ -30,6 +30,6 @@ One run with 8,192 tokens per step, 8 stages, Muon and the defaults, validated o
 | gap | +1.7% | +1.7% | +2.1% | +2.1% |
 
 The gap at step 100 was +7.7% before. With its validation messages, the run's ratio is 5.35 (L5).
-The runs with AdamW and with 16,384 tokens were not repeated.
+The runs with AdamW and with 16,384 tokens were not repeated. Unit slope lowered a run of 20 steps with AdamW from +2.3% to +1.0% (`codec-unit-slope.md`), which is too short to close this bug.
 
 **Tests.** `CompactAxesTest` and `CompressionDefaultsTest.AStandardModelKeepsItsBitsInASmallStep`.

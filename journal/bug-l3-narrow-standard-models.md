@@ -18,6 +18,6 @@ Byte tokens of Python's standard library, 8 stages, 400 steps of 4,096 tokens, d
 | Standard model, compact axes | +1.9% | | |
 | Subspace of rank 64 | -1.6% | -1.2% | 0.0% |
 
-**What remains.** A vocabulary of 32,768 at width 128 still gets a standard model, which had +3.5% with 131,072 tokens per step. Versions were already cheap there, and it was not run again.
+**What remains.** A vocabulary of 32,768 at width 128 still gets a standard model, which had +3.5% with 131,072 tokens per step. Versions were already cheap there, and it was not run again, with or without unit slope (`codec-unit-slope.md`).
 
 **Tests.** `CompressionDefaultsTest.AdamWUsesTheSubspaceMethodAtWidth128`, and the long test `test_standard_model_of_width_128_loses_at_most_three_percent`.
