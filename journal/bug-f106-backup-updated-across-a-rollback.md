@@ -19,3 +19,9 @@ without such a segment are not detected either.
 **Test.** `test_backup_updated_after_a_rollback_does_not_yield_the_abandoned_line`, `test_backup_of_an_abandoned_fork_is_refused_without_its_parents`.
 
 **Since 0.4.0.** [One directory per run](run-directories.md) removes the cause. Test: `test_backup_of_an_abandoned_fork_yields_the_rollback`, `test_files_of_several_moments_yield_one_run`.
+
+## F211: without `parents/`
+
+The check compared a segment after a gap with the logs in `parents/`, so it missed the mixture once the user had removed them: `evaluate` gave step 260 of the abandoned run.
+A gap alone proves nothing, because damage leaves one too. Three further kinds of evidence now count: a record that is not chained to its predecessor, a step beyond the fork's
+`training.steps`, and a committed checkpoint with another definition. The second alone misses a fork that is stopped early; `mixed-stopped-fork-0.3.1.tar.xz` has that case.

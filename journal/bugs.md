@@ -89,6 +89,11 @@ Each fixed or attempted bug has a file `bug-ID-*.md`, which also names the limit
 |F126|fixed|P44, P48|A rollback is ignored if its options equal an earlier fork's, except that the file now names that fork's data|
 |F127|fixed|B1, P43|Moving a validation file repeats a fork that inherited its training data|
 |F201|fixed|P48|A rollback without `--set` keeps the abandoned fork's settings, such as the learning rate that caused the trouble|
+|F210|fixed|P74|After a fork, no command audits the events of earlier runs; after a migration, nor those of the current fork|
+|F211|fixed|P48, P92|F106 in a directory of release 0.3.1 whose `parents/` was removed|
+|F212|fixed|P72|A finished worker that meets a rival fork exits with 0, and names a site that no longer has the final step|
+|F213|open|P48|A worker that was restored from a backup before a fork counts in a paused fork's majority. Counting cannot detect it; docs/steering.md states the limit|
+|F214|fixed|P154|A refused start migrates a forked directory of release 0.3.1|
 |M1|fixed|P13|Workers exit 0 with the final step in one site if the other's disks are full. Releasing the first site loses the model|
 |M2|fixed|P13, P111|Without any fault, a small site's worker stores 8 stages instead of 3 and fills its disk, and M1 follows|
 |M3|fixed|P13|A site that was away at the end exits 0 without the final step, after the manual's own recovery|

@@ -39,3 +39,24 @@ mixed backup that 0.3.1 refuses would be migrated as one run.
 
 **Tests.** `migration_test.cc` has a crash with a power loss, and a full disk, at each operation on six directories of three releases.
 `test_released_layouts.py`, `test_files_of_several_moments_yield_one_run` and `test_a_fork_resumes_with_any_one_file_damaged_or_missing` run the program.
+
+## What independent tests found
+
+**F210: events of earlier runs.** With one event log per worker, `verify` skipped the lines of other runs, and `runs/N-ID/` had no log, so nothing read them.
+An altered `decode` event gave status 1 before a fork and 0 after it. `EventAudit` now reads each log once, and has one auditor per run. A run's directory takes its events from its owner.
+An earlier run's log may be short, since nothing repairs abandoned steps; that is a note, or one damaged file would fail every later audit.
+The twin: a fork of 0.3.1 began a new log without `run` fields, so after a migration its lines counted as those of run 0.
+
+| option for those lines | result |
+| --- | --- |
+| Rename the log into its run's directory | A backup that is copied over the migrated directory brings the lines back, and the target exists |
+| Find the run by the digests of its `commit` events | Undecidable for a fork without a commit, and misled by an altered digest |
+| The migration writes `legacy_event_run` | Chosen. A migrated directory that is copied over an older backup of another run still misattributes them until they rotate out |
+
+**F214: refused starts.** `--dry-run` and most refusals changed nothing. Three did. A worker activated its fork before its peers judged its arguments or its trace was opened;
+it now leaves an old layout to the store. `launch` migrated one worker before it locked the next. The repair of a damaged `forks.json` ran before the arguments were checked.
+A worker that adopts a peer's later fork still migrates first, because it must record the fork before it restarts.
+
+**F212: a finished worker and a rival fork.** Its `finished` marker named two sites, and the other site had been restored and forked differently. The node never meets such a worker,
+so the process checks its conflicts when the node finishes. Removing the marker was rejected: the worker would then wait forever for stages that cannot return.
+A later start that meets nobody trusts the marker again.

@@ -175,7 +175,7 @@ add noise. `test_pytorch_reference.py` is the test of the requirement that gradi
 | `test_stale_worker_does_not_ignore_new_data_options`, `test_a_later_stage_lets_stage_0_compare_the_data_of_a_fork` (now `test_only_stage_0_compares_the_data_of_a_start`) | New data in a start makes a fork | The start is refused, and the history is unchanged | pending |
 | `test_empty_worker_does_not_ignore_new_data_options_if_its_peer_is_running` | Expected failure (F82): an exit or a fork | An exit with status 1, and no fork | pending |
 | `test_rollback_to_the_step_of_an_earlier_fork_is_not_ignored`, `test_options_of_a_replaced_live_fork_are_not_ignored` | The start forks or exits | `fork` forks at that step, or fails without a fork | pending |
-| `test_fork_with_a_hung_disk_starts_a_new_event_log` | `verify` of each `parents/0` | `verify` of each whole directory, whose event log names the runs | pending |
+| `test_fork_with_a_hung_disk_starts_a_new_event_log` | `verify` of each `parents/0` | `verify` of each whole directory, which audits every run's events, and of each `runs/0-*` | pending |
 | `test_run_finishes_with_a_damaged_abandoned_pin`, `test_retirement_check_covers_snapshots_and_abandoned_pins`, `test_terminated_worker_refuses_another_run_and_rejoins_its_own` | Named `pinned/0` and `identity.json` | Name the run's directory, `--run 0` and `record.json`. The second rollback gives the learning rate that it keeps | pending |
 | `test_a_fork_asks_running_workers_that_it_does_not_join` | A start with `--fork-at` through one address | `fork` through that worker | pending |
 | `test_workers_without_a_stage_refuse_the_data_of_another_tokenizer` | A start with `--fork-at` and a live fork are refused | A fork of a paused worker and a live fork are refused | pending |

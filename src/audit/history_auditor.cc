@@ -263,6 +263,10 @@ void HistoryAuditor::CheckDivergences(Step last_step) {
   }
 }
 
+bool HistoryAuditor::DiscardCommitsAfter(Step last_step) {
+  return std::erase_if(commits_, [&](const auto& entry) { return entry.first > last_step; }) > 0;
+}
+
 AuditCoverage HistoryAuditor::Finish(const std::vector<CommitRecord>& commits) {
   const Step last_step(std::ssize(commits));
   for (const auto& [step, commit] : commits_) {

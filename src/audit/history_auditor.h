@@ -45,6 +45,9 @@ class HistoryAuditor {
   // Checks a state that `worker` holds, as if it had logged a save.
   void AddCheckpoint(const std::string& worker, const StateInfo& info);
 
+  // Drops the commit events after `last_step`, and returns whether there were any.
+  bool DiscardCommitsAfter(Step last_step);
+
   // `commits` is the run's log from step 1. Call once, last.
   AuditCoverage Finish(const std::vector<CommitRecord>& commits);
 

@@ -4,10 +4,10 @@
 #include <nlohmann/json.hpp>
 #include <sstream>
 
+#include "audit/event_audit.h"
 #include "data/input_record.h"
 #include "kernels/thread_pool.h"
 #include "stage/state_format.h"
-#include "store/event_log.h"
 #include "store/files.h"
 #include "store/retention_files.h"
 #include "store/state_directories.h"
@@ -19,6 +19,21 @@ namespace {
 
 using Path = std::filesystem::path;
 using ReadersByDirectory = std::map<Path, StoreReader>;
+
+// Extends `commits` with the log of `worker`, which must agree with them.
+CommitLogScan MergeCommitLog(const std::string& worker, const StoreReader& reader, Digest run_id,
+                             std::vector<CommitRecord>& commits, MessageList& violations) {
+  bool has_forked = false;
+  return reader.ScanCommits(run_id, [&](CommitRecord record) {
+    const size_t index = record.step.value() - 1;
+    if (has_forked) return;
+    if (index == commits.size()) return commits.push_back(std::move(record));
+    has_forked = record != commits[index];
+    if (!has_forked) return;
+    violations.Add("promise 1: the commit log of {} differs from another at step {}", worker,
+                   record.step);
+  });
+}
 
 // In a run in progress, each kind of evidence is written after the kind that confirms it. So it is
 // read in the opposite order: reports, events, commit logs, checkpoints.
@@ -64,10 +79,7 @@ class Verifier {
   std::vector<Path> SelectNewestRun(std::vector<Path> workers,
                                     const std::vector<Path>& directories) {
     for (const Path& worker : workers) {
-      const StoreReader& reader = readers_.at(worker);
-      if (reader.GetRunIndex() <= run_index_) continue;
-      run_index_ = reader.GetRunIndex();
-      auditor_.SetForkStep(reader.GetLayout()->history.back().fork_step);
+      run_index_ = std::max(run_index_, readers_.at(worker).GetRunIndex());
     }
     for (const auto& [directory, reader] : readers_) {
       if (reader.GetRunIndex() != run_index_) {
@@ -84,42 +96,19 @@ class Verifier {
   }
 
   // Thread-safe.
-  void ReadEvents(const std::string& worker) {
-    {
-      // If its start event has been rotated out, a worker is known by the name of its directory.
-      const std::lock_guard lock(mutex_);
-      auditor_.SetName(worker, (Path(worker) / "").parent_path().filename());
-    }
-    // Up to release 0.3.1, a fork began a new event log, whose lines name no run.
-    int unnamed_run_index = 0;
-    const StoreReader& reader = readers_.at(worker);
-    for (const RunStore& store : reader.GetLayout()->stores) {
-      if (store.directory == reader.GetDirectory()) unnamed_run_index = store.run_index;
-    }
-    LoggedEvent previous;
-    std::optional<double> commit_seconds;
-    const size_t malformed_count = ReadEventLog(file_system_, worker, [&](const LoggedEvent& line) {
-      const std::lock_guard lock(mutex_);
-      ++report_.event_count;
-      if (line.sequence != previous.sequence + 1 || line.follows_loss) {
-        auditor_.AddGap(worker);
-        commit_seconds.reset();
-        if (line.sequence != 0 && !line.follows_loss) {
-          violations_.Add("the event log of {} was altered: event {} follows event {}", worker,
-                          line.sequence, previous.sequence);
-        }
+  void ReadEvents(const std::string& worker) { events_.ReadEvents(worker, readers_.at(worker)); }
+
+  void AuditEarlierRuns(const std::vector<Path>& workers) {
+    events_.FinishEarlierRuns([&](int run_index, MessageList& violations) {
+      std::vector<CommitRecord> commits;
+      for (const Path& worker : workers) {
+        const StoreReader reader = readers_.at(worker).SelectRun(run_index);
+        // ReadCommitLog has reported a directory of another run.
+        if (reader.GetLayout()->history.front().run_id != report_.run_id) continue;
+        MergeCommitLog(worker, reader, report_.run_id, commits, violations);
       }
-      previous.sequence = line.sequence;
-      if (line.run_index.value_or(unnamed_run_index) != run_index_) return;
-      auditor_.AddEvent(worker, line.event);
-      if (line.event.kind != EventKind::kCommit) return;
-      const double gap_seconds = line.unix_seconds - commit_seconds.value_or(line.unix_seconds);
-      report_.max_commit_gap_seconds = std::max(report_.max_commit_gap_seconds, gap_seconds);
-      commit_seconds = line.unix_seconds;
+      return commits;
     });
-    const std::lock_guard lock(mutex_);
-    if (malformed_count > 0)
-      notes_.Add("{} has {} unreadable event lines", worker, malformed_count);
   }
 
   void ReadCommitLog(const std::string& worker) {
@@ -131,17 +120,7 @@ class Verifier {
       return violations_.Add("{} belongs to run {}, and other directories to run {}", worker,
                              run_id->ToHex(), report_.run_id.ToHex());
     }
-    bool has_forked = false;
-    const CommitLogScan scan = reader.ScanCommits(*run_id, [&](CommitRecord record) {
-      const size_t index = record.step.value() - 1;
-      if (has_forked) return;
-      if (index == commits_.size()) return commits_.push_back(std::move(record));
-      has_forked = record != commits_[index];
-      if (!has_forked) return;
-      violations_.Add("promise 1: the commit log of {} differs from another at step {}", worker,
-                      record.step);
-    });
-    ReportDamage(scan);
+    ReportDamage(MergeCommitLog(worker, reader, *run_id, commits_, violations_));
   }
 
   // Reads headers only.
@@ -248,6 +227,8 @@ class Verifier {
     for (const CommitRecord& record : commits_) CheckRecord(record);
     for (const auto& [path, text] : reports_) CheckReport(path, text, has_all_workers);
     report_.last_step = Step(std::ssize(commits_));
+    report_.event_count = events_.event_count();
+    report_.max_commit_gap_seconds = events_.max_commit_gap_seconds();
     report_.coverage = auditor_.Finish(commits_);
     return report_;
   }
@@ -356,6 +337,7 @@ class Verifier {
   MessageList& violations_ = report_.findings.violations;
   MessageList& notes_ = report_.findings.notes;
   HistoryAuditor auditor_{report_.findings, std::nullopt};
+  EventAudit events_{auditor_, report_.findings};
   std::map<Path, std::string> reports_;  // The text of each commits.jsonl.
   std::vector<CommitRecord> commits_;    // The longest log.
   std::map<Digest, StateInfo> states_;   // Of the intact checkpoints.
@@ -393,6 +375,7 @@ VerificationReport VerifyNewestRun(FileSystem& file_system, const std::vector<Pa
     }
     verifier.VerifyAbandonedPins(readers.at(worker));
   });
+  verifier.AuditEarlierRuns(workers);
   std::set<Path> input_directories(directories.begin(), directories.end());
   input_directories.insert(workers.begin(), workers.end());
   for (const Path& directory : input_directories) verifier.VerifyInputs(directory);

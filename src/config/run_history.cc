@@ -8,6 +8,7 @@
 #include "base/error.h"
 #include "config/run_definition.h"
 #include "config/settings_table.h"
+#include "config/shared_step.h"
 #include "data/window_order.h"
 
 namespace farpipe {
@@ -79,14 +80,19 @@ bool AreRivalHistories(const RunHistory& left, const RunHistory& right) {
 }
 
 // A parent precedes its forks, so the two paths up the tree meet at their common ancestor.
-Step GetLastSharedStep(const RunHistory& history, int run_index) {
-  Step step = history.back().fork_step;
-  for (int current_index = static_cast<int>(history.size()) - 1; current_index != run_index;) {
-    int& later_index = current_index > run_index ? current_index : run_index;
+Step FindLastSharedStep(const RunHistory& history, int left_index, int right_index) {
+  Step step(INT64_MAX);
+  while (left_index != right_index) {
+    int& later_index = left_index > right_index ? left_index : right_index;
     step = std::min(step, history.at(later_index).fork_step);
     later_index = history.at(later_index).parent_index;
   }
   return step;
+}
+
+Step GetLastSharedStep(const RunHistory& history, int run_index) {
+  return std::min(history.back().fork_step,
+                  FindLastSharedStep(history, GetCurrentRunIndex(history), run_index));
 }
 
 bool IsInLine(const RunHistory& history, int run_index, Step step) {

@@ -87,16 +87,10 @@ void CheckClusterCanResume(const ClusterConfig& cluster, const fs::path& output_
   const size_t directory_count = GetPosixFileSystem().ListDirectory(workers_directory).size();
   if (directory_count == 0) return;
   if (!has_new_worker && directory_count == cluster.workers.size()) return;
-  CommitRecord record;
-  try {
-    record = RetainedCommits(ReadInventories(output_directory), /*requires_all_stages=*/true)
-                 .GetNewestCommit()
-                 .record;
-  } catch (const Error&) {
-    return;  // The earlier workers could not resume either.
-  }
-  if (!has_new_worker) return CheckClusterIsCurrent(cluster, output_directory, record);
-  CheckClusterHoldsCommit(cluster, output_directory, record);
+  const std::optional<CommitRecord> record = FindNewestCompleteCommit(output_directory);
+  if (!record) return;  // The earlier workers could not resume either.
+  if (!has_new_worker) return CheckClusterIsCurrent(cluster, output_directory, *record);
+  CheckClusterHoldsCommit(cluster, output_directory, *record);
 }
 
 }  // namespace farpipe

@@ -114,7 +114,8 @@ void ExtendHistory(const std::vector<fs::path>& directories, const fs::path& out
 
 }  // namespace
 
-void RepairOutputHistories(const fs::path& output_directory) {
+void RepairOutputHistories(const fs::path& output_directory,
+                           const std::function<void(const RunHistory&)>& check_history) {
   FileSystem& file_system = GetPosixFileSystem();
   std::vector<fs::path> directories = ListStateDirectories(file_system, output_directory);
   std::erase(directories, output_directory);
@@ -129,6 +130,7 @@ void RepairOutputHistories(const fs::path& output_directory) {
   if (damaged_directories.empty()) return;
   const auto output_lock = file_system.LockDirectory(output_directory);
   ExtendHistory(directories, output_directory, newest);
+  if (check_history && newest.size() > 1) check_history(newest);
   for (const fs::path& directory : damaged_directories) {
     const auto lock =
         directory == output_directory ? nullptr : file_system.LockDirectory(directory);

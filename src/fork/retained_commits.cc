@@ -16,6 +16,14 @@ std::vector<CheckpointInventory> ReadInventories(const std::filesystem::path& di
   return inventories;
 }
 
+std::optional<CommitRecord> FindNewestCompleteCommit(const std::filesystem::path& directory) try {
+  return RetainedCommits(ReadInventories(directory), /*requires_all_stages=*/true)
+      .GetNewestCommit()
+      .record;
+} catch (const Error&) {
+  return std::nullopt;
+}
+
 RetainedCommits::RetainedCommits(std::vector<CheckpointInventory> inventories,
                                  bool requires_all_stages) {
   AlignInventories(inventories);

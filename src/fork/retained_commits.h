@@ -11,6 +11,9 @@ namespace farpipe {
 // Returns the inventory of each state directory in `directory`.
 std::vector<CheckpointInventory> ReadInventories(const std::filesystem::path& directory);
 
+// Returns the newest commit whose states are all in `directory`, if one can be read.
+std::optional<CommitRecord> FindNewestCompleteCommit(const std::filesystem::path& directory);
+
 // The retained commits of the current run's lineage.
 class RetainedCommits {
  public:

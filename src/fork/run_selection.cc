@@ -36,6 +36,18 @@ void CheckArithmeticIsCurrent(const Config& config, const RunHistory& history,
                                                                 : ListDataSettings(config)));
 }
 
+CommandCheck CheckCommandIsAccepted(const Config& config, const fs::path& output_directory,
+                                    const RunHistory& history) {
+  std::string file_mismatch;
+  CommandCheck check = CheckCommand(
+      config, ReadCommandData(config, history, output_directory, &file_mismatch), history);
+  if (!check.IsAccepted()) {
+    throw Error("{}{}{}", file_mismatch, file_mismatch.empty() ? "" : ". Unless it is restored, ",
+                DescribeRefusal(check, history, {output_directory}));
+  }
+  return check;
+}
+
 }  // namespace
 
 Config FollowHistory(Config config, const RunHistory& history) {
@@ -108,17 +120,12 @@ Config SelectRun(const Config& config, const fs::path& output_directory, bool is
   if (output_directory.empty()) return CompleteForNewRun(config);
   CheckCopyIsComplete(output_directory);
   CheckDirectoryIsCompatible(output_directory);
-  if (!is_dry_run) RepairOutputHistories(output_directory);
+  const auto check_command = std::bind_front(CheckCommandIsAccepted, config, output_directory);
+  if (!is_dry_run) RepairOutputHistories(output_directory, check_command);
   CheckClusterCanResume(config.cluster, output_directory);
   RunHistory history = ReadOutputHistory(output_directory);
   RepairLegacyDefinition(output_directory, config.data, history);
-  std::string file_mismatch;
-  const CommandCheck check = CheckCommand(
-      config, ReadCommandData(config, history, output_directory, &file_mismatch), history);
-  if (!check.IsAccepted()) {
-    throw Error("{}{}{}", file_mismatch, file_mismatch.empty() ? "" : ". Unless it is restored, ",
-                DescribeRefusal(check, history, {output_directory}));
-  }
+  const CommandCheck check = check_command(history);
   Config stored = CompleteForStoredRun(config, history);
   CheckArithmeticIsCurrent(stored, history, output_directory);
   for (const std::string& note : check.notes) LogToStderr("farpipe: note: {}", note);

@@ -53,14 +53,9 @@ void ImportLastCommit(const ClusterConfig& cluster, const std::filesystem::path&
         std::ranges::count(cluster.workers, path.filename().string(), &WorkerConfig::name) == 0;
   }
   if (!has_unlisted_worker || cluster.workers.empty()) return;
-  CommitRecord record;
-  try {
-    record = RetainedCommits(ReadInventories(output_directory), /*requires_all_stages=*/true)
-                 .GetNewestCommit()
-                 .record;
-  } catch (const Error&) {
-    return;  // No commit is complete, so all workers together would replay too.
-  }
+  const std::optional<CommitRecord> newest = FindNewestCompleteCommit(output_directory);
+  if (!newest) return;  // No commit is complete, so all workers together would replay too.
+  const CommitRecord& record = *newest;
   for (int stage = 0; stage < std::ssize(record.state_digests); ++stage) {
     const Digest digest = record.state_digests[stage];
     const auto rank_worker = [&](const WorkerConfig& worker) {

@@ -70,11 +70,15 @@ OutputDirectory::OutputDirectory(const fs::path& path, const Config& config,
       report_(path_, config_, run_id_, train_token_count_) {
   CheckRunIsCurrent(config_, path_);
   if (IsUnstartedCopy(path_)) AssignCopyToWorker(path_, config_.cluster);
-  // The workers go first: an earlier release refuses them once they are migrated.
+  // A migration cannot be undone, so every check precedes the first one.
   for (const fs::path& directory : ListWorkerDirectories()) {
     const auto lock = WaitForLock(directory);
     CheckRunId(directory, run_id_);
     if (!config_.history.empty()) WaitUntilReadable(directory);
+  }
+  // The workers go first: an earlier release refuses them once they are migrated.
+  for (const fs::path& directory : ListWorkerDirectories()) {
+    const auto lock = WaitForLock(directory);
     // A record would make a new worker's start count as a restart.
     if (config_.history.empty() && ListStateDirectories(GetPosixFileSystem(), directory).empty()) {
       continue;

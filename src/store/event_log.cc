@@ -128,6 +128,13 @@ void EventLogWriter::RotateFiles() {
   OpenCurrentFile();
 }
 
+bool HasEventLog(FileSystem& file_system, const std::filesystem::path& directory) {
+  for (int index = 0; index < kFileCount; ++index) {
+    if (file_system.Exists(GetEventLogPath(directory, index))) return true;
+  }
+  return false;
+}
+
 size_t ReadEventLog(FileSystem& file_system, const std::filesystem::path& directory,
                     const std::function<void(const LoggedEvent&)>& visit_event) {
   // Oldest first, the opposite of the direction in which files move: a concurrent rotation can hide

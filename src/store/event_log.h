@@ -59,4 +59,6 @@ class EventLogWriter {
 size_t ReadEventLog(FileSystem& file_system, const std::filesystem::path& directory,
                     const std::function<void(const LoggedEvent&)>& visit_event);
 
+bool HasEventLog(FileSystem& file_system, const std::filesystem::path& directory);
+
 }  // namespace farpipe

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "config/run_definition.h"
+#include "stage/stage_state.h"
 #include "store/legacy_layout.h"
 #include "store/run_record_file.h"
 #include "store/stored_record.h"
@@ -25,16 +27,38 @@ bool HasLaterFork(FileSystem& file_system, const fs::path& directory, const RunH
   return FindLegacyRun(file_system, GetParentDirectory(directory, run_index), history) == run_index;
 }
 
-// Returns the run that computed the segment from `first_step`, if the history has abandoned it.
-std::optional<Digest> FindAbandonedRun(FileSystem& file_system, const fs::path& directory,
-                                       const RunHistory& history, Step first_step) {
+// Whether a checkpoint that the log commits from `first_step` on is that of an earlier run.
+bool HasAbandonedState(FileSystem& file_system, const fs::path& directory,
+                       const RunHistory& history, Step first_step) {
+  const CommitLog log(file_system, directory / kCommitDirectoryName);
+  for (const std::string& name : file_system.ListDirectory(directory / kCheckpointDirectoryName)) {
+    if (ParseCheckpointFileSuffix(name) != "" || ParseCheckpointFileStep(name) < first_step)
+      continue;
+    const fs::path path = directory / kCheckpointDirectoryName / name;
+    try {
+      const StateInfo info = ReadCheckpointHeader(file_system, path).entry.info;
+      const std::vector<CommitRecord> records = log.Read(info.step, 1);
+      if (records.empty() || std::ranges::count(records[0].state_digests, info.digest) == 0)
+        continue;
+      const SharedBytes state = ReadCheckpointFile(file_system, path).state_bytes;
+      return ListDefinition(ReadStateDefinition(state.span())) !=
+             ListDefinition(ParseDefinition(history.back().definition));
+    } catch (const Error&) {
+      continue;  // It is damaged, or a running worker has deleted it.
+    }
+  }
+  return false;
+}
+
+// Whether a run that the history has abandoned computed the segment from `first_step`.
+bool IsSegmentAbandoned(FileSystem& file_system, const fs::path& directory,
+                        const RunHistory& history, Step first_step) {
   const CommitLog log(file_system, directory / kCommitDirectoryName);
   const std::vector<CommitRecord> records = log.Read(first_step, 1);
   const std::vector<CommitRecord> previous = log.Read(first_step - 1, 1);
-  if (records.empty() ||
-      (!previous.empty() && ComputeCommitDigest(previous[0]) == records[0].parent_digest)) {
-    return std::nullopt;
-  }
+  if (records.empty()) return false;
+  if (!previous.empty()) return ComputeCommitDigest(previous[0]) != records[0].parent_digest;
+  // Damage can also leave a gap, so only other evidence decides.
   for (int index = 0; index < GetCurrentRunIndex(history); ++index) {
     // A repeated fork has the ID of the abandoned one, and computes the same records.
     const Digest run_id = history[FindComputingRun(history, index, first_step)].run_id;
@@ -44,10 +68,12 @@ std::optional<Digest> FindAbandonedRun(FileSystem& file_system, const fs::path& 
     // A switch removes the marker of the fork that it leaves. The first run has no marker.
     if (parent.ReadLast() ? parent.Read(first_step, 1) == records
                           : ListLegacyMarkers(file_system, directory).contains(index)) {
-      return run_id;
+      return true;
     }
   }
-  return std::nullopt;
+  // The user may have removed parents/.
+  return first_step > Step(ParseDefinition(history.back().definition).training.steps) ||
+         HasAbandonedState(file_system, directory, history, first_step);
 }
 
 // Returns an empty string if the files are those of the last run of `history`.
@@ -67,9 +93,8 @@ std::string DescribeForeignFiles(FileSystem& file_system, const fs::path& direct
   for (Step step = last->step - (last->step.value() - 1) % CommitLog::kStepsPerSegment;
        step > std::max(history.back().fork_step, Step(1));
        step = step - CommitLog::kStepsPerSegment) {
-    if (const auto run_id = FindAbandonedRun(file_system, directory, history, step)) {
-      return fmt::format("its commits from step {} belong to the earlier run {}", step,
-                         run_id->ToHex());
+    if (IsSegmentAbandoned(file_system, directory, history, step)) {
+      return fmt::format("its commits from step {} belong to an earlier run", step);
     }
   }
   return "";

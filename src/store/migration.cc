@@ -5,10 +5,12 @@
 
 #include <algorithm>
 
+#include "store/event_log.h"
 #include "store/files.h"
 #include "store/legacy_layout.h"
 #include "store/legacy_mixture_check.h"
 #include "store/retention_files.h"
+#include "store/run_events.h"
 #include "store/run_record_file.h"
 #include "store/state_directories.h"
 #include "store/stored_record.h"
@@ -70,6 +72,7 @@ class Migration {
       CopyTopLevelReports(*layout_.top_level_index);
     }
     if (!layout_.top_level_index) LinkUnknownFilesToLost();
+    RecordEventRun();
     RetentionFiles(file_system_, directory_)
         .AddPins(ReadLegacyPins(file_system_, directory_, history_));
     for (const fs::path& path : changed_directories_) file_system_.SyncDirectory(path);
@@ -268,6 +271,18 @@ class Migration {
         LinkToLost(path);
       }
     }
+  }
+
+  // The top-level event log continues, and its lines up to here name no run.
+  void RecordEventRun() {
+    const fs::path path = directory_ / kLegacyEventRunName;
+    // An earlier attempt may have removed forks.json, and left the pending switch.
+    const bool is_needed = file_system_.Exists(path)
+                               ? !file_system_.Exists(directory_ / kLegacyPendingForksName)
+                               : layout_.top_level_index != 0;
+    if (!is_needed || !HasEventLog(file_system_, directory_)) return;
+    ReplaceTextFile(file_system_, path,
+                    fmt::format("{}\n", layout_.top_level_index.value_or(kUnknownRunIndex)));
   }
 
   // Nothing says which run these files belong to.

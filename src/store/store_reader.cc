@@ -4,6 +4,7 @@
 #include <map>
 
 #include "base/serialize.h"
+#include "config/shared_step.h"
 #include "store/files.h"
 #include "store/legacy_layout.h"
 #include "store/run_directory.h"
@@ -41,17 +42,6 @@ StoreLayout ReadStoreLayout(FileSystem& file_system, const fs::path& directory) 
     if (run.run_index == 0) layout.stores.push_back({0, run.path});
   }
   return layout;
-}
-
-// Returns the last step that the lineages of two runs share.
-Step FindLastSharedStep(const RunHistory& history, int left_index, int right_index) {
-  Step step = kMaxStep;
-  while (left_index != right_index) {
-    int& later_index = left_index > right_index ? left_index : right_index;
-    step = std::min(step, history.at(later_index).fork_step);
-    later_index = history.at(later_index).parent_index;
-  }
-  return step;
 }
 
 }  // namespace

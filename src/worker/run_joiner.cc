@@ -266,6 +266,10 @@ void RunJoiner::StartFork(const RunHistory& history) {
       "Switching to a fork.");
 }
 
+std::map<WorkerName, ConflictingRun> RunJoiner::ListConflicts() const {
+  return conflicts_.ListConflicts(GetMonotonicTime());
+}
+
 void RunJoiner::FillStatus(StatusReport& status) const {
   const Time now = GetMonotonicTime();
   status.conflicting_runs = conflicts_.ListConflicts(now);

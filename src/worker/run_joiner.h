@@ -39,6 +39,7 @@ class RunJoiner {
 
   // Sets the fields of `status` that say how the worker has selected its run, or why it has not.
   void FillStatus(StatusReport& status) const;
+  std::map<WorkerName, ConflictingRun> ListConflicts() const;
   bool HasStoredRun() const { return selector_.options().has_stored_run; }
 
  private:

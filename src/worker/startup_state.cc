@@ -10,6 +10,7 @@
 #include "stage/run_inputs.h"
 #include "stage/stage_engine.h"
 #include "store/free_space.h"
+#include "store/legacy_layout.h"
 #include "store/report_views.h"
 #include "store/run_directory.h"
 #include "trainer/model_size.h"
@@ -50,6 +51,8 @@ void ActivateFork(const WorkerOptions& options) try {
   const std::filesystem::path& directory = options.state_directory;
   const RunHistory& history = options.config.history;
   if (history.empty() || options.adopted_run.has_hung_disk) return;
+  // A migration cannot be undone, so it waits until the worker has joined its run.
+  if (HasLegacyFiles(GetPosixFileSystem(), directory)) return;
   const auto lock = GetPosixFileSystem().LockDirectory(directory);
   ActivateRun(GetPosixFileSystem(), directory, history);
 } catch (const DirectoryInUseError&) {

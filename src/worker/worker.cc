@@ -52,6 +52,7 @@ class Worker final : private TransportListener {
   void OpenTrace();
   void OnDataChanged();
   void StartNode();
+  void OnNodeOutcome(NodeOutcome outcome);
   // Runs for as long as the node does.
   Task<> WatchDiskSpace();
   // Null before the worker has joined a run and once it is exiting.
@@ -229,7 +230,7 @@ void Worker::StartNode() {
   console_.PrintLine(DescribeRun(options_.config));
   runner_.emplace(
       NodeRunner::Dependencies{options_, io_context_, transport_, console_, trace_.get(),
-                               std::bind_front(&WorkerExit::BeginExit, &exit_)},
+                               std::bind_front(&Worker::OnNodeOutcome, this)},
       node_options_);
   Node& node = runner_->GetNodeForInput();
   if (!node_options_.dataset) node.SetDataset(nullptr, data_loader_.error());
@@ -241,6 +242,21 @@ void Worker::StartNode() {
   }
   if (!history.empty())
     SpawnTask(io_context_.get_executor(), replay_supervisor_.WatchNode(*runner_));
+}
+
+// The node may rely on `finished` markers, and never meets the workers of a conflicting run.
+void Worker::OnNodeOutcome(NodeOutcome outcome) {
+  const std::map<WorkerName, ConflictingRun> conflicts = joiner_.ListConflicts();
+  if (outcome.kind == NodeOutcome::Kind::kFinished && !conflicts.empty()) {
+    const auto& [name, conflict] = *conflicts.begin();
+    outcome.message = fmt::format(
+        "{}This run is finished, but worker {} is in the conflicting run {}, so copies of the "
+        "final "
+        "step may have been replaced. Export it before releasing any site.",
+        outcome.is_unmirrored ? outcome.message + " " : "", name, conflict.run_id.ToHex());
+    outcome.is_unmirrored = true;
+  }
+  exit_.BeginExit(outcome);
 }
 
 Task<> Worker::WatchDiskSpace() {

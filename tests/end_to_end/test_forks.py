@@ -13,7 +13,7 @@ from launched_run import (ENDLESS_RUN, FIXED_STAGES, RVQ_SETTINGS, TIMEOUT_SECON
                           create_workers, generate_tokens, read_tree, remove_times,
                           run_farpipe, wait_until, write_shard)
 from members import wait_for_members
-from run_layout import list_checkpoint_paths, read_history
+from run_layout import get_run_directory, list_checkpoint_paths, read_history
 
 CONSTANT_RATE = {"optimizer.decay_fraction": 0}
 
@@ -44,7 +44,8 @@ def test_a_fork_without_changes_has_the_losses_of_the_unbroken_run(run, settings
     fork = train_commits(run)
     assert list_losses(fork) == list_losses(parent)
     assert fork[:10] == parent[:10] and fork[10]["digest"] != parent[10]["digest"]
-    check_success(run_farpipe("verify", output))
+    for directory in [output, get_run_directory(output / "state", 0)]:
+        check_success(run_farpipe("verify", directory))
     assert train_commits(run) == fork
     assert len(read_runs(output)) == 2
 

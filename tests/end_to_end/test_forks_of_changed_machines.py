@@ -4,6 +4,7 @@ import json
 
 from fork_helpers import ALL_SNAPSHOTS, read_runs
 from launched_run import ENDLESS_RUN, FIXED_STAGES, run_farpipe, wait_until
+from run_layout import get_run_directory
 from test_stale_workers import assert_fork_is_refused, wait_for_roster
 from worker_cluster import FixedAddressGroup
 
@@ -64,6 +65,9 @@ def test_fork_with_a_hung_disk_starts_a_new_event_log(run, faults):
     result = run_farpipe("verify", *[group.get_directory(name) for name in "abcd"])
     has_event_log = (group.get_directory("c") / "events.jsonl").exists()
     assert (has_event_log, result.returncode) == (True, 0), result.stdout[-300:]
+    result = run_farpipe("verify",
+                         *[get_run_directory(group.get_directory(name), 0) for name in "abcd"])
+    assert result.returncode == 0 and " 0 events" not in result.stdout, result.stdout[-300:]
 
 
 def test_fork_without_a_retired_worker_keeps_the_settings_of_the_file(run):

@@ -1,12 +1,14 @@
 """Directories of release 0.3.1 are read unchanged, migrate once, and keep their digests."""
 
 import errno
+import fcntl
 import json
+import os
 import shutil
 
 import pytest
 from fork_helpers import evaluate, fork_directory, list_pins, read_commits, read_loss_curve
-from launched_run import check_success, read_tree, run_farpipe
+from launched_run import check_success, read_json_lines, read_tree, run_farpipe
 from released_layouts import LAYOUTS, STAGES, extract_layout
 from run_layout import get_run_directory, list_checkpoint_paths, read_history
 from worker_cluster import FixedAddressGroup
@@ -139,3 +141,68 @@ def test_a_damaged_forks_json_is_replaced_from_the_other_directory(run):
     assert read_commits(run.output_directory) == expected[2]
     assert not (run.get_worker_directory("s1a") / "lost").exists()
     check_abandoned_steps(run, [run.output_directory], expected)
+
+
+@pytest.mark.parametrize("run_index, log_directory", [(0, "parents/0"), (1, "parents/1"), (2, ".")])
+def test_the_events_of_each_run_are_audited_before_and_after_the_migration(
+        run, run_index, log_directory):
+    extract_layout("launch", run.directory)
+    path = run.get_worker_directory("s1a") / log_directory / "events.jsonl"
+    events = read_json_lines(path)
+    next(event for event in events if event["event"] == "update")["parts"].append([0])
+    path.write_text("".join(json.dumps(event) + "\n" for event in events))
+    prefix = "violation: " + (f"run {run_index}: " if run_index < 2 else "") + "promise 3"
+    for is_migrated in [False, True]:
+        if is_migrated:
+            finish_run(run, "launch")
+        violations = [line for line in run_farpipe("verify", run.output_directory).stdout
+                      .splitlines() if line.startswith("violation")]
+        assert violations and all(line.startswith(prefix) for line in violations), violations
+
+
+REFUSED_ARGUMENTS = [["--dry-run"], ["--set", "optimizer.learning_rate=0.123"], ["--fork-at", 10],
+                     ["--set", "checkpoint.keep_last=-1"]]
+
+
+@pytest.mark.parametrize("has_damaged_history", [False, True])
+@pytest.mark.parametrize("name", ["train", "launch"])
+def test_a_refused_start_does_not_migrate_an_output_directory(run, name, has_damaged_history):
+    extract_layout(name, run.directory)
+    for path in run.output_directory.glob("forks*.json") if has_damaged_history else []:
+        path.write_text("{")
+    files = read_tree(run.output_directory)
+    for command, arguments in [*((name, arguments) for arguments in REFUSED_ARGUMENTS),
+                               *([] if has_damaged_history else [
+                                   ("launch" if name == "train" else "train", [])])]:
+        result = run_farpipe(command, run.config_path, "--output", run.output_directory, *arguments)
+        assert result.returncode != 0 or arguments == ["--dry-run"]
+        assert read_tree(run.output_directory) == files, (command, arguments)
+
+
+def test_a_launch_that_finds_one_directory_locked_migrates_none(run):
+    extract_layout("launch", run.directory)
+    files = read_tree(run.output_directory)
+    descriptor = os.open(run.get_worker_directory("s1a"), os.O_RDONLY)
+    try:
+        fcntl.flock(descriptor, fcntl.LOCK_EX)
+        result = run_farpipe("launch", run.config_path, "--output", run.output_directory)
+    finally:
+        os.close(descriptor)
+    assert result.returncode == 1 and "in use" in result.stderr
+    assert read_tree(run.output_directory) == files
+
+
+@pytest.mark.parametrize("arguments", [*REFUSED_ARGUMENTS, ["--trace", "/dev/null/trace.json"]],
+                         ids=lambda arguments: " ".join(map(str, arguments)))
+def test_a_refused_worker_does_not_migrate_its_directory(run, arguments):
+    extract_layout("workers", run.directory)
+    config = run.config_path.read_text()
+    group = FixedAddressGroup(run, {}, names="ab")
+    run.config_path.write_text(config)
+    files = read_tree(group.get_directory("b"))
+    # Only a running peer refuses a setting, because it might have had a later fork.
+    group.start("a", 0, join="a")
+    group.wait_for_log("a", "Joined run")
+    group.start("b", 1, *arguments, join="a")
+    assert (group.wait_for_exit("b") == [0]) == (arguments == ["--dry-run"])
+    assert read_tree(group.get_directory("b")) == files

@@ -9,6 +9,7 @@ import tarfile
 import tempfile
 
 import pytest
+from disk_faults import DiskFaults
 from fork_helpers import train
 from launched_run import LaunchedRun, check_success, read_tree, run_farpipe
 from released_layouts import SETTINGS, get_archive_path
@@ -17,7 +18,10 @@ from released_layouts import SETTINGS, get_archive_path
 # The backup is taken before the last fork. A segment of the commit log has 256 steps.
 MIXTURES = {"earlier-fork": (5, [(5, 7), (5, 9)], "train"),
             "abandoned-fork": (5, [(5, 260), (5, 10)], "backup"),
-            "two-segments": (513, [(200, 205)], "backup")}
+            "two-segments": (513, [(200, 205)], "backup"),
+            "stopped-fork": (260, [(200, 300)], "backup")}
+# The last fork is killed before this step, so its training.steps also covers the abandoned ones.
+KILL_STEPS = {"stopped-fork": 210}
 
 
 def write_archive(run, name):
@@ -30,8 +34,13 @@ def write_archive(run, name):
     for index, (fork_step, step_count) in enumerate(forks):
         if index == len(forks) - 1:
             shutil.copytree(paths["train"], paths["backup"])
-        check_success(train(run, settings={"training.steps": step_count},
-                            arguments=["--fork-at", fork_step]))
+        faults = DiskFaults(run.directory)
+        if name in KILL_STEPS:
+            faults.set_rules(f"create step{KILL_STEPS[name]:09} kill 0")
+        with faults.patch_environment():
+            result = train(run, settings={"training.steps": step_count},
+                           arguments=["--fork-at", fork_step])
+        assert (result.returncode != 0) == (name in KILL_STEPS), result.stderr
     mixed_directory = paths.pop(destination)
     shutil.copytree(*paths.values(), mixed_directory, dirs_exist_ok=True)
     with tarfile.open(get_archive_path(f"mixed-{name}"), "w:xz") as archive:
@@ -42,7 +51,7 @@ def write_archive(run, name):
 
 @pytest.mark.parametrize("name, removed_pattern", [
     ("earlier-fork", "parents"), ("earlier-fork", "fork-*"), ("abandoned-fork", "parents"),
-    ("two-segments", None)])
+    ("two-segments", None), ("two-segments", "parents"), ("stopped-fork", "parents")])
 def test_a_mixed_directory_is_refused_unchanged(run, name, removed_pattern):
     """The user may have removed parents/, and release 0.3.0 wrote no fork marker."""
     with tarfile.open(get_archive_path(f"mixed-{name}")) as archive:

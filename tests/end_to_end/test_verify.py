@@ -5,7 +5,7 @@ import shutil
 import signal
 
 from disk_faults import DiskFaults
-from fork_helpers import ALL_SNAPSHOTS, WorkerGroup, list_pins, train
+from fork_helpers import ALL_SNAPSHOTS, WorkerGroup, fork_directory, list_pins, train
 from launched_run import (ENDLESS_RUN, FIXED_STAGES, TIMEOUT_SECONDS, check_success, create_fault,
                           create_workers, read_json_lines, run_farpipe)
 from run_layout import get_commit_directory, list_checkpoint_paths
@@ -129,3 +129,31 @@ def test_verify_accepts_an_unused_gradient_of_a_worker_that_continues(run):
     result = run_farpipe("verify", run.output_directory)
     assert "disagree on the gradient" in result.stdout
     assert result.returncode == 0
+
+
+def test_the_events_of_an_earlier_run_are_audited(run, tmp_path):
+    run.configure(create_workers([1, 1, 1]), ALL_SNAPSHOTS)
+    command = ["launch", run.config_path, "--output", run.output_directory, "--no-pin"]
+    check_success(run_farpipe(*command))
+    fork_directory(run.output_directory, 20, {"training.steps": 22})
+    check_success(run_farpipe(*command))
+
+    def verify_runs(directory):
+        """Returns the results for the whole directory, for run 0 and for run 1."""
+        return [run_farpipe("verify", *directory.glob(pattern))
+                for pattern in ["workers/..", "workers/*/runs/0-*", "workers/*/runs/1-*"]]
+
+    assert [result.returncode for result in verify_runs(run.output_directory)] == [0, 0, 0]
+    for promise in ["promise 1", "promise 2", "promise 3"]:
+        directory = shutil.copytree(run.output_directory, tmp_path / promise)
+        ALTERATIONS[promise](directory)
+        results = verify_runs(directory)
+        assert [result.returncode for result in results] == [1, 1, 0]
+        assert f"violation: run 0: {promise}" in results[0].stdout
+        assert f"violation: {promise}" in results[1].stdout
+
+    # Missing evidence of abandoned steps is no violation.
+    for path in run.output_directory.glob("workers/*/runs/0-*/commits"):
+        shutil.rmtree(path)
+    result = check_success(run_farpipe("verify", run.output_directory))
+    assert "note: run 0: the commit logs end at step 20" in result.stdout

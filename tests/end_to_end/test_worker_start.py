@@ -172,6 +172,32 @@ def test_both_sides_report_a_rival_fork(group):
             (alert["kind"], alert["severity"]) for alert in status["alerts"]], "it sees the split")
 
 
+def test_a_finished_worker_that_meets_a_rival_fork_does_not_confirm_the_sites(group):
+    def finish_run(stages):
+        for name, stage in stages.items():
+            group.start(name, stage, site=f"site{stage}", join=stages)
+        assert group.wait_for_exit() == [0, 0]
+
+    group.edit_config({"training.steps": 5})
+    finish_run(STAGES)
+    for name, copy_name in zip("ab", "xy"):
+        shutil.copytree(group.get_directory(name), group.get_directory(copy_name))
+    for stages, step_count in [(STAGES, 7), (COPY_STAGES, 8)]:
+        for name, stage in stages.items():
+            group.start(name, stage, "--paused", site=f"site{stage}", join=stages)
+        group.wait_for_pause(stages)
+        group.fork(min(stages), {"training.steps": step_count}, "--fork-at=5", "--force")
+        group.wait_for_pause(stages)
+        group.stop_workers(min(stages))
+        finish_run(stages)
+    group.start("x", 0, "--paused", site="site0", join="x")
+    group.wait_for_log("x", "Joined run")
+    group.start("b", 1, site="site1", join="x")
+    assert group.wait_for_exit("b") == [5]
+    assert "worker x is in the conflicting run" in group.read_log("b").splitlines()[-1]
+    assert "is in each of the sites" not in group.read_log("b")
+
+
 @pytest.mark.parametrize("has_other_data", [True, False])
 def test_only_stage_0_compares_the_data_of_a_start(run, group, has_other_data):
     group.edit_config({"training.steps": 5})
