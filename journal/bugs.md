@@ -156,6 +156,7 @@ Each fixed or attempted bug has a file `bug-ID-*.md`, which also names the limit
 |M106|fixed|P39|The replication of one pin confirms another|
 |M123|fixed|P74|`verify` reports a false violation while a worker's log append is pending|
 |M202|fixed|B1|New workers count as copies while they fetch the commit log, so losing the old site takes commits back|
+|M206|fixed|P15|An older backup that is copied over a directory, or a damaged record, hides intact checkpoints from readers|
 |M203|fixed|P72|Workers exit 0 with the final step or a snapshot in one site, and such a snapshot is not always named|
 |A1|fixed|B4|A read error on one worker's token file makes every worker exit 1. Known: so do two unrelated transient errors of one microbatch|
 |A2|fixed|B4|One worker's hung token read, or hung compute thread, stalls the run without limit|

@@ -208,6 +208,8 @@ add noise. `test_pytorch_reference.py` is the test of the requirement that gradi
 | `test_verify_accepts_a_pending_log_append` | Waited for 3 more lines, or 4 s | Waits for the 3 lines | pending |
 | `test_finished_workers_report_and_then_mirror_a_new_pin`, `test_marker_of_release_030_names_no_site`, `test_emptied_site_does_not_accept_a_finished_marker_after_a_restart` | A worker whose last line warns against releasing a site exits with 0 | It exits with 5 (M203). The checks of that line are unchanged | pending |
 | The simulator's `SafetyChecker`, and `RandomMirrorTest` | Any disk with the state is a copy. A named step is exempt | Only a disk whose log is near that step is one (M202). The exemption also needs status 5 | pending |
+| `StoreTest.CutsTheLogAtDamageAndContinuesIt`, `DamagedLogTest`, `lose_record` | The log has no copy | They remove `commit_copies/` first (M206). The assertions are unchanged | pending |
+| `StoreFaultTest`, `StoreTest.ALongLogIsReadAndAppendedOneSegmentAtATime` | Exact counts of files and paths | The same counts without the copies. An append touches exactly 3 paths of those | pending |
 
 ### Imports, exports and plans
 

@@ -76,10 +76,9 @@ std::string DescribeFinalStepDamage(const OutputDirectory& output) {
   std::set<Digest> intact_digests;
   for (const auto& directory : ListStateDirectories(file_system, output.path())) {
     const StoreReader reader(file_system, directory);
-    const Step intact_step(std::ssize(reader.ReadCommits(Step(1))));
-    if (member_directories.contains(directory) &&
-        intact_step < reader.ReadLastCommit().value_or(CommitRecord()).step) {
-      return fmt::format("{} lacks step {}", reader.GetCommitDirectory().string(), intact_step + 1);
+    const CommitLogScan scan = reader.ScanCommits(output.run_id(), [](const CommitRecord&) {});
+    if (member_directories.contains(directory) && !scan.damage_report.empty() && !scan.is_torn) {
+      return scan.damage_report;
     }
     for (const CommitRecord& record : reader.ReadCommits(final_step, 1)) {
       expected_digests = record.state_digests;

@@ -31,6 +31,7 @@ class OutputDirectory {
   void RecoverCommits();
   // Whether the final step is committed and mirrored.
   bool IsRunFinished() const;
+  Digest run_id() const { return run_id_; }
 
   const Config& config() const { return config_; }
   RunReport& report() { return report_; }

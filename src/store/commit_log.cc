@@ -7,13 +7,12 @@
 
 #include "base/serialize.h"
 #include "store/files.h"
+#include "store/segment_copies.h"
 #include "store/stored_record.h"
 
 namespace farpipe {
 namespace {
 
-// Far above a segment of a 1,000-stage run (5 MB); bounds the memory that a damaged file can claim.
-constexpr size_t kMaxSegmentBytes = size_t{64} << 20;
 constexpr std::string_view kSegmentExtension = ".log";
 constexpr std::string_view kPendingName = "pending";
 
@@ -34,7 +33,7 @@ CommitRecord ConsumeCommitRecord(ByteSpan& input, std::string_view path) {
 Bytes ReadFileIfPresent(FileSystem& file_system, const std::filesystem::path& path) {
   if (!file_system.Exists(path)) return {};
   try {
-    return ReadFilePrefix(file_system, path, kMaxSegmentBytes);
+    return ReadFilePrefix(file_system, path, CommitLog::kMaxSegmentBytes);
   } catch (const FileError& error) {
     if (error.error_number() != ENOENT) throw;
     return {};
@@ -124,10 +123,41 @@ std::vector<Step> CommitLog::ListSegments() const {
   return {first_steps.begin(), first_steps.end()};
 }
 
+std::vector<CommitRecord> CommitLog::ReadCopiedRecords(Step step, const Segment& segment) const {
+  const bool is_damaged = !segment.damage_report.empty();
+  const bool is_reader = state_directory_.empty();
+  if (std::ssize(segment.entries) == kStepsPerSegment ||
+      (is_damaged ? !is_reader : segment.entries.empty())) {
+    return {};
+  }
+  const Step first_step = is_reader ? GetSegmentStart(step) : segment.entries.rbegin()->first + 1;
+  if (GetSegmentStart(first_step) != GetSegmentStart(step)) return {};
+  const Bytes bytes = SegmentCopies(file_system_, directory_).ReadCopy(first_step);
+  std::vector<CommitRecord> records;
+  for (ByteSpan input = bytes; !input.empty();) {
+    const ByteSpan record_input = input;
+    try {
+      CommitRecord record = ConsumeCommitRecord(input, directory_.native());
+      const auto entry = segment.entries.find(record.step);
+      if (entry != segment.entries.end() && entry->second.record != record) return {};
+      if (entry == segment.entries.end() && record.step >= first_step &&
+          GetSegmentStart(record.step) == GetSegmentStart(step)) {
+        records.push_back(std::move(record));
+      }
+    } catch (const DamageError&) {
+      input = FindStoredRecord(StoredRecordKind::kCommit, record_input.subspan(1));
+    }
+  }
+  return records;
+}
+
 CommitLog::Segment CommitLog::ReadSegment(Step step) const {
   // Read first, because the writer removes the file once the segment has its records.
   const std::vector<CommitRecord> pending_records = ReadPendingRecords();
   Segment segment = ReadSegmentFile(step);
+  for (const CommitRecord& record : ReadCopiedRecords(step, segment)) {
+    segment.entries.emplace(record.step, Segment::Entry{record});
+  }
   for (const CommitRecord& record : pending_records) {
     if (GetSegmentStart(record.step) != GetSegmentStart(step)) continue;
     segment.entries.emplace(record.step, Segment::Entry{record});
@@ -300,6 +330,7 @@ void CommitLog::Recover(const CommitLogScan& scan) {
     file_system_.SyncDirectory(directory_);
     MergeRecords(ReadPendingRecords());
   }
+  if (end_.step > Step(0)) MergeRecords(ReadCopiedRecords(end_.step, ReadSegmentFile(end_.step)));
   LocateEnd();
   if (has_pending_file) file_system_.RemoveFile(directory_ / kPendingName);
   SyncEnd();
@@ -412,7 +443,15 @@ void CommitLog::Append(std::span<const CommitRecord> records, bool is_atomic) {
     ReplaceFile(file_system_, pending_path,
                 [&](File& file) { file.Write(0, EncodeRecords(records)); });
   }
-  while (!records.empty()) AppendToSegment(ConsumeSegmentRecords(records));
+  while (!records.empty()) {
+    const std::span<const CommitRecord> part = ConsumeSegmentRecords(records);
+    AppendToSegment(part);
+    // The records after a gap are not known to continue the log yet.
+    if (last_intact_step_ > end_.step) continue;
+    SegmentCopies(file_system_, directory_)
+        .ReplaceCopy(GetSegmentPath(end_.step), part.front().step - 1, end_.step,
+                     EncodeRecords(part));
+  }
   // If it returns after a power loss, it only repeats records of the log.
   if (has_pending_file_) file_system_.RemoveFile(pending_path);
   has_pending_file_ = false;

@@ -32,6 +32,9 @@ struct CommitLogScan {
 class CommitLog {
  public:
   static constexpr int64_t kStepsPerSegment = 256;
+  // Far above a segment of a 1,000-stage run (5 MB); bounds the memory that a damaged file can
+  // claim.
+  static constexpr size_t kMaxSegmentBytes = size_t{64} << 20;
 
   // Only a log that is written needs `state_directory`, whose lost/ receives damaged files.
   CommitLog(FileSystem& file_system, std::filesystem::path directory,
@@ -82,8 +85,11 @@ class CommitLog {
   std::vector<CommitRecord> ReadPendingRecords() const;
   // The first step of each segment, in ascending order.
   std::vector<Step> ListSegments() const;
+  // The records that the file `segment` of `step` lacks, from SegmentCopies. They count as part of
+  // it. A writer takes only those that follow an intact file, and repairs damage as Recover says.
+  std::vector<CommitRecord> ReadCopiedRecords(Step step, const Segment& segment) const;
   Segment ReadSegment(Step step) const;
-  // Without the pending records.
+  // Without the pending and the copied records.
   Segment ReadSegmentFile(Step step) const;
   void CopyToLostDirectory(const std::filesystem::path& path);
   // Writes the segments of the ascending `records` again, with them and without any damage.

@@ -29,8 +29,10 @@ def damage_record(directory, step):
 
 
 def lose_record(directory, step, report_directory=None):
-    """Also removes the backup, which releases before 0.4.0 did not write."""
+    """Also removes the second copies, which releases before 0.4.0 did not write."""
     damage_record(directory, step)
+    for path in directory.glob("runs/*/commit_copies/*"):
+        path.unlink()
     ((report_directory or directory) / "commits.backup").unlink(missing_ok=True)
 
 

@@ -59,6 +59,7 @@ class Workload {
     EXPECT_EQ(store_->ReadCommits(Step(1), kLastStep), commits);
     FakeFileSystem::Image image = file_system_.GetImage();
     std::erase_if(image, [](const auto& file) { return file.first.starts_with("/a/b/lost/0"); });
+    std::erase_if(image, [](const auto& file) { return file.first.ends_with(".copy"); });
     EXPECT_EQ(image.size(), 4);  // Metadata, a checkpoint and two segments.
     return operation_count;
   }

@@ -153,7 +153,24 @@ TEST(FreeSpaceTest, CountsTheTwoLargestOtherStages) {
   EXPECT_EQ(SumOwnAndCopiedStateBytes({100}, Stage(0)), 100);
 }
 
+// Leaves a log as releases before 0.4.0 wrote it.
+void RemoveSegmentCopies(FakeFileSystem& file_system) {
+  const std::string directory = GetRunPath("commit_copies");
+  for (const std::string& name : file_system.ListDirectory(directory)) {
+    file_system.RemoveFile(directory + "/" + name);
+  }
+}
+
+TEST_F(StoreTest, ReadersTakeEveryDamagedOrMissingRecordFromTheCopy) {
+  VisitDamagedVersions(GetRunPath("commits/000000000001.log"), [&] {
+    if (file_system_.GetImage().at(GetRunPath("commits/000000000001.log")).empty()) return;
+    EXPECT_EQ(reader_.ReadCommits(Step(1)), commits_);
+    EXPECT_EQ(reader_.ReadLastCommit(), commits_.back());
+  });
+}
+
 TEST_F(StoreTest, CutsTheLogAtDamageAndContinuesIt) {
+  RemoveSegmentCopies(file_system_);
   VisitDamagedVersions(GetRunPath("commits/000000000001.log"), [&] {
     Reopen();
     const std::vector<CommitRecord> records = store_->ReadCommits(Step(1), 10);
@@ -169,7 +186,10 @@ class DamagedLogTest : public StoreTest {
  protected:
   static inline const std::string kFirstSegment = GetRunPath("commits/000000000001.log");
 
-  DamagedLogTest() { store_->AppendCommits(history_); }
+  DamagedLogTest() {
+    store_->AppendCommits(history_);
+    RemoveSegmentCopies(file_system_);
+  }
 
   // Returns the step of the damaged record.
   Step FlipBit(size_t offset) {
@@ -444,6 +464,11 @@ TEST_F(StoreTest, ALongLogIsReadAndAppendedOneSegmentAtATime) {
   store_->AppendCommits({commits.back()});
   EXPECT_THAT(store_->ReadCommits(Step(256), 2), ElementsAre(commits[255], commits[256]));
   EXPECT_THAT(store_->ReadCommits(Step(100'001), 9), ElementsAre(commits.back()));
+  // The directory of the copies, and the last segment's old and new copy.
+  EXPECT_EQ(
+      std::erase_if(paths,
+                    [](const auto& path) { return path.starts_with(GetRunPath("commit_copies")); }),
+      3);
   EXPECT_THAT(paths, SizeIs(3));
 
   file_system_.SetFaultHook(nullptr);

@@ -26,7 +26,8 @@ std::string DescribeRollback(const Context& context, Step first_step, Step commi
                          context.options.address);
     }
   }
-  return "no earlier snapshot or pin is retained for `farpipe fork --fork-at`, so start a new run";
+  return "`farpipe fork --fork-at` has no earlier snapshot or pin to roll back to, so start a new "
+         "run";
 }
 
 }  // namespace

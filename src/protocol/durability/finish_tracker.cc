@@ -140,7 +140,7 @@ std::string FinishTracker::DescribeSingleSite() const {
       steps.push_back(step);
     }
   }
-  const std::string text = fmt::format(
+  std::string text = fmt::format(
       "The final step is only in site {0}, because site {1} is away. Do not release site {0}.",
       site, fmt::join(absent_sites, ", "));
   if (steps.empty()) return text;

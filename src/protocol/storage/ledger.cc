@@ -225,7 +225,7 @@ void Ledger::ContinueFetch(const WorkerName& peer) {
   requested_step_ = window_batch_count_ > 0 ? std::max(requested_step_, agreed_step) : agreed_step;
   window_batch_count_ = ++full_batch_count_ < kSerialBatchCount
                             ? 1
-                            : std::min(window_batch_count_ + 1, kMaxWindowBatchCount);
+                            : std::clamp<int64_t>(window_batch_count_ + 1, 2, kMaxWindowBatchCount);
   const Step end_step =
       std::clamp(peer_step_, agreed_step + 1, agreed_step + window_batch_count_ * batch_size);
   for (; requested_step_ < end_step; requested_step_ = requested_step_ + batch_size) {
@@ -292,13 +292,22 @@ void Ledger::OnRequest(const WorkerName& peer, const CommitRequest& request) {
     std::vector<CommitRecord> records = ListArchivedRecords(step);
     if (!records.empty()) SendRecords(peer, std::move(records), missing_step);
   };
-  if (FindRecord(step) != nullptr) {
+  const auto send_recent_records = [this, peer, step, missing_step] {
+    if (FindRecord(step) == nullptr) return false;
     SendRecords(peer, ListRecordsAfter(step - 1, GetMaxRecordsPerUpdate()), missing_step);
-  } else if (disk_.IsOpen() && !disk_.IsHung()) {
+    return true;
+  };
+  const bool can_read = disk_.IsOpen() && !disk_.IsHung();
+  // A peer drops a reply that overtakes an earlier one from the disk.
+  if ((!can_read || !reading_peers_.contains(peer)) && send_recent_records()) return;
+  if (can_read) {
+    reading_peers_.insert(peer);
     disk_.Submit(
-        [this, peer, step, missing_step](Store& store) -> Completion {
-          return [this, peer, step, missing_step,
+        [this, peer, step, missing_step, send_recent_records](Store& store) -> Completion {
+          return [this, peer, step, missing_step, send_recent_records,
                   records = store.ReadCommits(step, GetMaxRecordsPerUpdate())] {
+            reading_peers_.erase(reading_peers_.find(peer));
+            if (send_recent_records()) return;
             // The peer repeats its request, and that reply skips the gap.
             if (records.empty() && !records_.empty()) {
               repairer_.DetectGap(step, std::min(records_.front().step, durable_step_));
@@ -306,9 +315,10 @@ void Ledger::OnRequest(const WorkerName& peer, const CommitRequest& request) {
             SendRecords(peer, records, missing_step);
           };
         },
-        [this, send_archived_records](const std::string& error) {
+        [this, peer, send_recent_records, send_archived_records](const std::string& error) {
+          reading_peers_.erase(reading_peers_.find(peer));
           context_.RecordWarning(error);
-          send_archived_records();
+          if (!send_recent_records()) send_archived_records();
         });
   } else {
     send_archived_records();

@@ -117,6 +117,7 @@ class Ledger {
   bool was_current_ = false;                 // It has had every record of a neighbour.
   std::optional<WorkerName> deferred_peer_;  // It was ahead before the disk was ready.
   Time next_request_time_ = Time::min();
+  std::multiset<WorkerName> reading_peers_;  // One for each request that is with the disk.
   int64_t full_batch_count_ = 0;
   int64_t window_batch_count_ = 0;  // See ContinueFetch.
   Step requested_step_;             // The last step that those requests cover.
