@@ -94,6 +94,7 @@ Each fixed or attempted bug has a file `bug-ID-*.md`, which also names the limit
 |F212|fixed|P72|A finished worker that meets a rival fork exits with 0, and names a site that no longer has the final step|
 |F213|open|P48|A worker that was restored from a backup before a fork counts in a paused fork's majority. Counting cannot detect it; docs/steering.md states the limit|
 |F214|fixed|P154|A refused start migrates a forked directory of release 0.3.1|
+|F215|fixed|P154|A state directory that missed a rollback of release 0.3.1 migrates without pinning the abandoned steps, and retention deletes them|
 |M1|fixed|P13|Workers exit 0 with the final step in one site if the other's disks are full. Releasing the first site loses the model|
 |M2|fixed|P13, P111|Without any fault, a small site's worker stores 8 stages instead of 3 and fills its disk, and M1 follows|
 |M3|fixed|P13|A site that was away at the end exits 0 without the final step, after the manual's own recovery|

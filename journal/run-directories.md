@@ -60,3 +60,8 @@ A worker that adopts a peer's later fork still migrates first, because it must r
 **F212: a finished worker and a rival fork.** Its `finished` marker named two sites, and the other site had been restored and forked differently. The node never meets such a worker,
 so the process checks its conflicts when the node finishes. Removing the marker was rejected: the worker would then wait forever for stages that cannot return.
 A later start that meets nobody trusts the marker again.
+
+**F215: a rollback that the directory had not recorded.** The migration pinned the runs that the directory's own `forks.json` had left. Release 0.3.1 records a fork in the output directory first,
+so after a kill at any of 8 tried renames, `state/` had none, and the first `train` deleted the abandoned final step. A worker that was away is the same case.
+Now every run before the last of the given history is pinned. A record does not say which release forked, so `fork` migrates before it adds its own run.
+A worker that is upgraded only after a fork of this release keeps a few steps more than it must; `pin --remove` frees them.

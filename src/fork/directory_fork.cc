@@ -7,6 +7,7 @@
 #include "fork/stored_mixtures.h"
 #include "stage/run_inputs.h"
 #include "store/abandoned_retention.h"
+#include "store/legacy_layout.h"
 #include "store/report_views.h"
 #include "store/run_directory.h"
 #include "store/state_directories.h"
@@ -89,6 +90,14 @@ ForkResult ForkDirectory(const ForkRequest& request) {
   if (request.is_dry_run) return result;
   plan.WriteFileLists(output_directory);
   directories.push_back(output_directory);
+  // A migration pins the steps of all but the last run, so it must not see the new fork.
+  const RunHistory stored_history(result.history.begin(),
+                                  result.history.begin() + std::ssize(history));
+  for (const fs::path& directory : directories) {
+    if (HasLegacyFiles(file_system, directory)) {
+      RecordRunHistory(file_system, directory, stored_history);
+    }
+  }
   for (const fs::path& directory : directories) {
     try {
       ActivateRun(file_system, directory, result.history);

@@ -258,7 +258,8 @@ PinSet ReadLegacyPins(FileSystem& file_system, const fs::path& directory,
   }
   for (const RunStore& store : layout.stores) {
     add_unnamed_pins(store);
-    if (store.run_index >= std::min(layout.last_run_index, GetCurrentRunIndex(history)) ||
+    // The directory itself may not have recorded the fork: it was away, or the switch was killed.
+    if (store.run_index >= GetCurrentRunIndex(history) ||
         store.directory.parent_path() == directory / kLegacyPinnedName) {
       continue;
     }

@@ -206,3 +206,29 @@ def test_a_refused_worker_does_not_migrate_its_directory(run, arguments):
     group.start("b", 1, *arguments, join="a")
     assert (group.wait_for_exit("b") == [0]) == (arguments == ["--dry-run"])
     assert read_tree(group.get_directory("b")) == files
+
+
+@pytest.mark.parametrize("name, stale_paths", [
+    ("train", ["state"]), ("launch", ["workers/s0a", "workers/s1a"]), ("workers", ["workers/b"])])
+def test_a_directory_that_missed_a_released_rollback_keeps_the_abandoned_steps(
+        run, name, stale_paths):
+    """It was away, or the release was killed after it had recorded the rollback elsewhere."""
+    expected = extract_layout(name, run.directory)
+    for path in stale_paths:
+        directory = run.output_directory / path
+        (directory / "parents/0").rename(run.directory / "stale")
+        shutil.rmtree(directory)
+        (run.directory / "stale").rename(directory)
+    for path in list(run.output_directory.glob("workers/*/parents/0/checkpoints")):
+        shutil.rmtree(path)  # Otherwise the current worker's pins would keep the steps.
+    finish_run(run, name)
+    assert evaluate(*list_directories(run, name), "--data", run.directory / "val.bin", "--run", 0,
+                    "--step", 30)["digest"] == expected[0][29]["digest"]
+
+
+def test_a_rollback_that_migrates_pins_none_of_the_steps_that_it_abandons(run):
+    extract_layout("train", run.directory)
+    result = fork_directory(run.output_directory, 10, {"training.steps": 12, "training.seed": 3})
+    assert "--run 2 --step 3" in result.stdout
+    finish_run(run, "train")
+    assert not list(run.output_directory.glob("state/runs/2-*/checkpoints/*"))
