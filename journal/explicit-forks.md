@@ -42,3 +42,6 @@ a fork by address, or one that appended a pattern, read the old files again. It 
 Two limits remain. A worker whose disk was restored from before a fork counts in the majority, so a second fork without the other holders of the
 first gives conflicting histories, which both sides report. And a start compares its data as a whole, so it refuses one fork's `data.train`
 with another's `data.validation`.
+
+A start first identified its data by the directory's largest list of files. A copy from before a growth has the later run's list but not that run,
+and so refused its own data. `IdentifyData` now also searches for the data of each run of the history.

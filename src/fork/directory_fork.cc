@@ -42,6 +42,14 @@ DirectoryCommit SelectDirectoryCommit(const ForkRequest& request) {
   return {history, SelectForkCommit(request, StepCatalog(inventories), last_step), last_step};
 }
 
+PinInventory ReadOutputInventory(const fs::path& output_directory) {
+  PinInventory inventory;
+  for (const fs::path& directory : ListStateDirectories(GetPosixFileSystem(), output_directory)) {
+    inventory.Merge(ReadPinInventory(GetPosixFileSystem(), directory));
+  }
+  return inventory;
+}
+
 void CheckForkData(const RunHistory& history, const fs::path& directory) {
   const RunRecord& fork = history.back();
   Config config{.data = ReadOverrides(fork.data_overrides).data};
@@ -77,10 +85,7 @@ ForkResult ForkDirectory(const ForkRequest& request) {
   plan.AppendFork(commit, last_step, result);
   if (!result.is_repeated) CheckForkData(result.history, output_directory);
   if (!result.is_repeated) {
-    PinInventory inventory;
-    for (const fs::path& directory : directories) {
-      inventory.Merge(ReadPinInventory(file_system, directory));
-    }
+    const PinInventory inventory = ReadOutputInventory(output_directory);
     if (request.step) {
       result.expiring_steps = DescribeExpiringSteps(inventory, result.history);
     } else {

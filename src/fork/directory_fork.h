@@ -19,6 +19,9 @@ struct DirectoryCommit {
 // Reads the commit that `request` names in its `record_directory`. Needs no lock. Throws Error.
 DirectoryCommit SelectDirectoryCommit(const ForkRequest& request);
 
+// Merges those of all state directories.
+PinInventory ReadOutputInventory(const std::filesystem::path& output_directory);
+
 // Throws Error if the data of the last fork of `history` does not suit its settings. If the files
 // that `directory` records have moved, the next start checks that.
 void CheckForkData(const RunHistory& history, const std::filesystem::path& directory);

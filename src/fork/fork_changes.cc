@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <functional>
+#include <ranges>
 
 #include "config/settings_table.h"
 #include "fork/stored_mixtures.h"
@@ -266,9 +267,24 @@ class ChangeSelector {
 
 DataIdentity IdentifyData(Config config, const RunHistory& history,
                           const std::filesystem::path& record_directory) {
-  return GetDataIdentity(OpenWorkerInputs(CreateDataConfig(std::move(config), history.back()),
-                                          record_directory, /*is_existing_run=*/false,
-                                          {.logs_notes = false}));
+  config = CreateDataConfig(std::move(config), history.back());
+  const auto identify = [&](std::optional<Digest> expected_digest) {
+    return GetDataIdentity(OpenWorkerInputs(config, record_directory, /*is_existing_run=*/false,
+                                            {.data_digest = expected_digest, .logs_notes = false}));
+  };
+  DataIdentity data = identify(std::nullopt);
+  if (std::ranges::any_of(history,
+                          [&](const RunRecord& run) { return HasData(run, data.digest); })) {
+    return data;
+  }
+  // The directory may list the files of a run outside `history`, or lack the list of an old one.
+  std::set<Digest> digests;
+  for (const RunRecord& run : history | std::views::reverse) {
+    if (!run.data_digest || !digests.insert(*run.data_digest).second) continue;
+    if (DataIdentity other = identify(run.data_digest); other.digest == run.data_digest)
+      return other;
+  }
+  return data;
 }
 
 void CheckForkTokenizer(const RunHistory& history, const DataTokenizer& tokenizer,

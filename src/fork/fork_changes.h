@@ -43,7 +43,8 @@ struct DataIdentity {
 };
 
 // Reads the data that `config`, a result of ReadConfig, names for a fork of `history`.
-// `record_directory` is that of OpenRunInputs, so files that no run has recorded may be ignored.
+// `record_directory` is that of OpenRunInputs, so other files are ignored if the rest is the data
+// of a run of `history`.
 DataIdentity IdentifyData(Config config, const RunHistory& history,
                           const std::filesystem::path& record_directory);
 

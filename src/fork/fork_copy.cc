@@ -131,6 +131,12 @@ ForkResult CopyFork(ForkRequest request, const fs::path& output_directory) {
   const fs::path& source = request.record_directory;
   CheckDirectoryIsCompatible(source);
   auto [history, commit, last_step] = SelectDirectoryCommit(request);
+  if (!request.step) {
+    PinInventory inventory = ReadOutputInventory(source);
+    // A running source has committed those checkpoints by now.
+    inventory.commit_steps = ReadOutputInventory(source).commit_steps;
+    CheckLogHasLastStep(inventory, last_step);
+  }
   // The source keeps its later forks, so the copy neither abandons nor repeats any.
   commit.run_index = FindComputingRun(history, commit.run_index, commit.record.step);
   if (request.step) history.resize(commit.run_index + 1);

@@ -26,8 +26,8 @@ struct ForkResult {
 // Error.
 RunCommit SelectForkCommit(const ForkRequest& request, const StepCatalog& catalog, Step last_step);
 
-// For a fork without --fork-at. Throws Error if the checkpoints in `inventory`, whose run is not
-// advancing, show that the last commit in its logs is not the run's last step.
+// For a fork without --fork-at. Throws Error if the checkpoints in `inventory`
+// show that the last commit in its logs is not the run's last step.
 void CheckLogHasLastStep(const PinInventory& inventory, Step last_step);
 
 class ForkPlan {

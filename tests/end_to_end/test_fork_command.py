@@ -107,8 +107,10 @@ def test_a_grown_source_survives_a_second_fork_and_can_be_rolled_back(run, monke
     for settings in [{**data, "training.steps": 18}, {"training.steps": 20}]:
         fork_directory("train", settings=settings)
     assert train_commits(run) == train_commits(run, "expected")
+    fork_directory("train", 5, arguments=["--output", "earlier"])
     run_printed_fork(run_fork("train", 5).stderr)
-    assert list_losses(train_commits(run)) == list_losses(parent)
+    for name in ["earlier", "train"]:
+        assert list_losses(train_commits(run, name)) == list_losses(parent)
 
 
 @pytest.mark.parametrize("name, other_name", [("train", "validation"), ("validation", "train")])
@@ -274,6 +276,8 @@ def test_a_log_that_a_backup_has_shortened_does_not_choose_the_step(run, command
     result = run_farpipe("fork", *target, "--set=optimizer.learning_rate=0.01")
     check_refusal(result, "but the run has checkpoints of step")
     assert len(read_history(output)) == 1
+    check_refusal(run_fork(output, arguments=["--output", run.directory / "copy"]),
+                  "but the run has checkpoints of step")
     log_step, stored_step = map(int, re.findall(r"step (\d+)", result.stderr))
     assert stored_step >= last_step
     result = check_success(run_farpipe("fork", *target, "--fork-at", log_step))
