@@ -45,6 +45,12 @@ def get_commit_directory(directory, run_index=-1):
     return get_run_directory(directory, run_index) / "commits"
 
 
+def remove_log_copies(directory):
+    """Leaves every log below `directory` without second copies, as releases before 0.4.0 did."""
+    for path in [*directory.rglob("commit_copies/*"), *directory.rglob("commits.backup")]:
+        path.unlink()
+
+
 def get_checkpoint_directory(directory, run_index=-1):
     """It has only the steps that the run computed itself."""
     return get_run_directory(directory, run_index) / "checkpoints"

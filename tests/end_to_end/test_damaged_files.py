@@ -13,7 +13,7 @@ from fork_helpers import (ALL_SNAPSHOTS, WorkerGroup, evaluate, fork_directory, 
 from launched_run import (BINARY, ENDLESS_RUN, FIXED_STAGES, check_success, create_workers,
                           run_farpipe, wait_until)
 from run_layout import (RECORD_NAMES, get_commit_directory, get_run_directory,
-                        list_checkpoint_paths, read_history)
+                        list_checkpoint_paths, read_history, remove_log_copies)
 
 FIRST_SEGMENT = "commits/000000000001.log"
 STAGES = {"a": 0, "b": 1}
@@ -31,9 +31,7 @@ def damage_record(directory, step):
 def lose_record(directory, step, report_directory=None):
     """Also removes the second copies, which releases before 0.4.0 did not write."""
     damage_record(directory, step)
-    for path in directory.glob("runs/*/commit_copies/*"):
-        path.unlink()
-    ((report_directory or directory) / "commits.backup").unlink(missing_ok=True)
+    remove_log_copies(report_directory or directory)
 
 
 def run_and_kill_workers(run):
@@ -108,7 +106,7 @@ def test_a_lost_record_is_rebuilt_from_the_checkpoints_of_several_workers(run):
     expected = check_success(run_farpipe(*arguments)).stdout
     for directory in (run.output_directory / "workers").iterdir():
         for step in [9, 10, 11]:
-            damage_record(directory, step)
+            lose_record(directory, step, run.output_directory)
     assert check_success(run_farpipe(*arguments)).stdout == expected
 
 
@@ -174,6 +172,7 @@ def test_train_resumes_with_an_unreadable_file(run, faults, name):
                        "checkpoint.snapshot_every": 100})
     faults.set_rules("rename step000000270 kill 0")
     assert train(run).returncode == -signal.SIGKILL
+    remove_log_copies(run.directory / "train")
     [path] = run.directory.glob(f"train/state/**/{name}")
     faults.set_rules(f"read inode:{path.stat().st_ino}: errno 5")
     os.link(path, run.directory / "reserved_inode")
@@ -186,6 +185,7 @@ def test_a_fork_resumes_with_a_log_that_is_cut_before_its_origin(run, has_parent
     train_commits(run)
     expected = train_commits(run, fork_step=20, settings={"training.steps": 40})
     os.truncate(get_run_directory(run.directory / "train/state") / FIRST_SEGMENT, 700)
+    remove_log_copies(run.directory / "train")
     if not has_parent_log:
         shutil.rmtree(get_commit_directory(run.directory / "train/state", 0))
     assert train_commits(run) == expected

@@ -3,7 +3,7 @@
 import shutil
 
 from launched_run import check_success, create_workers, read_json_lines, run_farpipe
-from run_layout import get_run_directory
+from run_layout import get_run_directory, remove_log_copies
 
 
 def test_launch_resumes_from_a_commit_of_removed_workers(run):
@@ -15,6 +15,7 @@ def test_launch_resumes_from_a_commit_of_removed_workers(run):
     directories = sorted((run.output_directory / "workers").iterdir())
     for directory in directories:
         shutil.copytree(directory, f"{directory}-removed")
+        remove_log_copies(directory)
         for path in directory.glob("runs/*/checkpoints/step00000000[6-9]-*"):
             path.unlink()
         for path in [*directory.glob("runs/*/commits/*"), *directory.glob("events.*")]:

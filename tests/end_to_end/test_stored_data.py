@@ -4,7 +4,7 @@ import stat
 
 from launched_run import (ENDLESS_RUN, check_success, create_fault, create_workers,
                           read_json_lines, remove_times, run_farpipe, wait_until)
-from run_layout import get_commit_directory, get_run_directory
+from run_layout import get_commit_directory, get_run_directory, remove_log_copies
 
 
 def flip_bit(path, offset):
@@ -29,6 +29,7 @@ def test_train_resumes_at_the_end_of_a_log_with_a_damaged_record(run):
 
     step_count = len(train_until(300))
     assert (directory / "state").stat().st_mode & stat.S_IRWXO == 0
+    remove_log_copies(directory)
     content = flip_bit(get_commit_directory(directory / "state") / "000000000001.log", 1000)
     commits = train_until(step_count + 5)
     log = run.log_path.read_text()
@@ -50,6 +51,7 @@ def test_worker_repairs_its_log_and_keeps_the_files_of_the_user(run):
 
     directory = run.get_worker_directory("s1a")
     assert directory.stat().st_mode & stat.S_IRWXO == 0
+    remove_log_copies(directory)
     directory = get_run_directory(directory)
     flip_bit(directory / "commits/000000000001.log", 1000)
     kept_paths = [directory / name for name in

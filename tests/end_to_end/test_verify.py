@@ -72,7 +72,7 @@ def test_verify_reads_abandoned_pins(run):
         check_success(run_farpipe("verify", directory))
         flip_last_bit(path, offset)
         result = run_farpipe("verify", directory)
-        assert result.returncode == 1 and str(path.parent) in result.stdout
+        assert result.returncode == 1 and str(path) in result.stdout
         flip_last_bit(path, offset)
 
 

@@ -78,7 +78,8 @@ def test_export_refuses_a_step_older_than_the_commit_log(directory, commits, tmp
                                                          deleted_pattern):
     """One directory is stale; the other has the whole log, but lacks the newest states."""
     stale = shutil.copytree(directory / "main/state", tmp_path / "stale")
-    shutil.rmtree(*stale.glob("runs/*/commits"))
+    for name in ["commits", "commit_copies"]:
+        shutil.rmtree(*stale.glob(f"runs/*/{name}"))
     current = shutil.copytree(directory / "main/state", tmp_path / "current")
     for path in tmp_path.glob(f"*/runs/*/checkpoints/{deleted_pattern}"):
         path.unlink()
