@@ -177,7 +177,10 @@ int LaunchRun(LaunchOptions options) {
   }
   const char* const end_phase = cluster.failure().empty() ? "stopped" : "failed";
   monitor.AnnounceEnd(output.IsRunFinished() ? "finished" : end_phase, cluster.failure());
-  if (output.IsRunFinished()) return 0;
+  if (output.IsRunFinished()) {
+    output.RecordRunsInWorkers();  // So that a later start changes no file.
+    return 0;
+  }
   if (cluster.failure_kind() == FailureKind::kDivergence) {
     throw Error("{}", AddRecoveryAdvice(cluster.failure(), output.config(), output.path(),
                                         /*has_all_stages=*/true));

@@ -77,14 +77,7 @@ OutputDirectory::OutputDirectory(const fs::path& path, const Config& config,
     if (!config_.history.empty()) WaitUntilReadable(directory);
   }
   // The workers go first: an earlier release refuses them once they are migrated.
-  for (const fs::path& directory : ListWorkerDirectories()) {
-    const auto lock = WaitForLock(directory);
-    // A record would make a new worker's start count as a restart.
-    if (config_.history.empty() && ListStateDirectories(GetPosixFileSystem(), directory).empty()) {
-      continue;
-    }
-    RecordRunHistory(GetPosixFileSystem(), directory, runs_);
-  }
+  RecordRunsInWorkers();
   RecordRunHistory(GetPosixFileSystem(), path_, runs_);
   report_.Open();
   try {
@@ -98,6 +91,17 @@ OutputDirectory::OutputDirectory(const fs::path& path, const Config& config,
   report_.Start();
   CreateSecret(GetSecretPath());
   RecoverCommits();
+}
+
+void OutputDirectory::RecordRunsInWorkers() const {
+  for (const fs::path& directory : ListWorkerDirectories()) {
+    const auto lock = WaitForLock(directory);
+    // A record would make a new worker's start count as a restart.
+    if (config_.history.empty() && ListStateDirectories(GetPosixFileSystem(), directory).empty()) {
+      continue;
+    }
+    RecordRunHistory(GetPosixFileSystem(), directory, runs_);
+  }
 }
 
 std::vector<fs::path> OutputDirectory::ListWorkerDirectories() const {

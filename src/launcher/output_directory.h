@@ -30,6 +30,8 @@ class OutputDirectory {
   // Reports the commits that are only in the workers' commit logs.
   void RecoverCommits();
   // Whether the final step is committed and mirrored.
+  // Also completes the records of workers that have no data. Requires that no worker runs.
+  void RecordRunsInWorkers() const;
   bool IsRunFinished() const;
   Digest run_id() const { return run_id_; }
 
