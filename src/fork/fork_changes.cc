@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <functional>
-#include <ranges>
 
 #include "config/settings_table.h"
 #include "fork/stored_mixtures.h"
@@ -279,7 +278,7 @@ DataIdentity IdentifyData(Config config, const RunHistory& history,
   }
   // The directory may list the files of a run outside `history`, or lack the list of an old one.
   std::set<Digest> digests;
-  for (const RunRecord& run : history | std::views::reverse) {
+  for (const RunRecord& run : RunHistory(history.rbegin(), history.rend())) {
     if (!run.data_digest || !digests.insert(*run.data_digest).second) continue;
     if (DataIdentity other = identify(run.data_digest); other.digest == run.data_digest)
       return other;
