@@ -24,7 +24,7 @@ that lacks an object then fails with its name.
 not hold up the end of a run, because nothing could supply it; the export reports it.
 
 Records of earlier releases become references at the first start. One that an earlier release wrote for another run has the lowest rank. An export
-that has nothing better uses it with a warning: refusing would make every old fork to more plain text unreadable in a site without data.
+that had nothing better first used it with a warning, so that an old fork to more plain text stayed readable in a site without data. See T213.
 
 ## One transfer
 
@@ -37,3 +37,24 @@ measured. A pinned state is now also verified in blocks after each start. Before
 
 `test_recorded_tokenizers.py` has the reported case, a site that missed the fork, a rollback, the replacement of every machine, a damaged copy and
 lost objects. `shared_files_test.cc` runs the replication in the simulator, with files in memory: wrong bytes, a source that dies, and a damaged mirror.
+
+## T212 and T213
+
+`fork --output` kept the first file of each name. It now also writes the verified objects and `data_sources/` records of every state directory, and the
+references that a record of 0.3.1 implies, since the first `tokenizer/` may be a stale one.
+
+The warning for a stale record was wrong. The stored run in `test_stale_record_of_release_031_is_replaced` exported from its site without data with
+status 0, and without the template. Such an export now fails, and so does one from a partial record without a template, if initial weights or
+earlier data with a `tokenizer.json` could have had one. A whole run has a worker that recorded the right settings, and `--tokenizer` replaces a lost one.
+A stale record still serves forks that never changed the data.
+
+A record of 0.3.0 or earlier does not name its runs, so a stale one cannot be told from a right one. The export takes the most complete of its sources.
+
+## T214 and T215
+
+A worker with only the shards of a fork's chats recorded its parent's settings as complete. The shards' headers have the end token and say that
+special tokens were parsed, so the record now takes both. It is partial unless it has a template, so a worker with the whole corpus outranks it, and
+otherwise the export fails. Refusing such a fork would stop machines that have always been allowed to hold only shards.
+
+Equal tokens have one digest, so workers never open a fork's new paths. `fork` therefore compares the templates itself. It refuses a different one,
+as it does for other tokens, and records a missing one in a stopped run. A client cannot upload one to running workers, so it says that it is not taken.

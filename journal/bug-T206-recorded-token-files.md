@@ -48,3 +48,29 @@ worker did not open its data within the test's 40 s. They are now read directly.
 
 The first version recorded a stopped run's new list only at its next start. That start then matched the parent's list, and said that it ignored the
 file which it went on to read. `fork` now stores the list, and a start tries the largest list first.
+
+## T210: settings that a fork does not name
+
+`fork --set data.train=...` expanded every pattern, so an added validation file changed the validation loss without a word.
+
+| option | result |
+| --- | --- |
+| Refuse the fork if an unnamed setting matches more files | The first fix. Safe, but the documented command fails whenever both sides have grown, and it missed `CONFIG` beside `--set` |
+| Replace the unnamed patterns with the recorded paths | Not built. Paths may differ between machines, and a large list does not fit a run's record |
+| Keep the base run's files of each unnamed setting | Chosen. The refusal remains for files that are changed or missing |
+
+A worker opens a live fork's data before its list exists. It repeats the fork's selection for each recorded list and each of the three
+combinations of kept settings, and the data's digest decides. `CONFIG` without a `--set` of data names all its patterns, and `fork` then says
+if the validation data changes.
+
+Wrong guess: the first version took "the first files with the recorded token count" as a re-sharded source. With equal shards, an old and an added
+file of one pattern have the count of two old ones. A prefix now needs a recorded digest.
+
+## T211: runs without a list
+
+There were four causes. The search removed files from only one source. It was skipped once any run had a list, such as the new fork. A fork sought
+the parent's files with its own new patterns. And a directory without `data_sources/` accepted any digest, so it searched nothing.
+
+The search now combines prefixes of all sources: first those with a recorded digest, which needs no product, and then up to 262,144 partial
+combinations. A fork recovers the lists of its base and of that run's parent from their own patterns. A file that was added in the middle of a
+source, also at the end of its first pattern, is still not found: every later block moves, so each guess would read the source again.

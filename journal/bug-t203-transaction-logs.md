@@ -12,3 +12,7 @@ marker is a versioned file name, since document collections have `metadata/*.met
 **Limit.** Files that were copied out of a table cannot be recognized, nor can Iceberg data outside the table's directory.
 
 **Tests.** `test_table_formats.py`.
+
+## T216
+
+`_spark_metadata` and Databricks' `_started_ID` and `_committed_ID` were skipped as metadata, but they too say which parts are current. They are refused by name.

@@ -286,6 +286,13 @@ Each fixed or attempted bug has a file `bug-ID-*.md`, which also names the limit
 |T204|fixed|P81|After a gap in the added IDs, documents end with another token than the library reads|
 |T205|partly fixed|P94|llama.cpp adds a space to every prompt, and transformers calls large tokenizers incorrect. `qwen2` and `qwen3` exports with a trained tokenizer still need an option in llama.cpp|
 |T207|fixed|P95|`export` fails on a new ext4 volume and without `rename`, and `prepare` on `lost+found`|
+|T210|fixed|P56|A fork that names one data setting also takes the files that were added to the others|
+|T211|fixed|P56|A run of an earlier release is refused if several sources gained files or after a fork of its validation data, and rereads its files after a fork that adds a pattern|
+|T212|fixed|P94|`fork --output` copies a damaged tokenizer or list of files although another directory has an intact one|
+|T213|fixed|P94|An export with a stale or partial record of the tokenizer only warns, and may have the wrong chat template and end token|
+|T214|fixed|P94|After a fork to shards of chats without their tokenizer files, the export has no chat template and the wrong end token|
+|T215|fixed|P94|A fork to equal tokens with another chat template keeps the old one without a word|
+|T216|fixed|P78|`prepare` reads the removed or uncommitted parts of Databricks and Spark streaming output|
 |T208|fixed|P94|A subspace export has no base class, and cannot be resized|
 |S200|fixed|P120|`plan` leaves stages with one replica although machines exist, and does not say so|
 |S201|fixed|P120|`plan --output` writes defaults that it did not decide, such as no validation|

@@ -34,7 +34,8 @@ the final step 200 as abandoned. Refusing whenever a later checkpoint exists wou
 without `--fork-at` is refused if one is more than four commit intervals ahead, or is a complete final step.
 
 A fork that named only `data.train` also took files that had been added to `data.validation`. Keeping the recorded files would need running
-workers to learn a list before the fork exists, so the fork is refused until it names both.
+workers to learn a list before the fork exists, so the fork was first refused until it named both. It now keeps them: see T210 in
+`bug-T206-recorded-token-files.md`.
 
 Runs of earlier releases have no list of their token files. The search for them first covered only directories and the fork's own patterns, so
 a fork by address, or one that appended a pattern, read the old files again. It now tries the base run's patterns and each prefix of the fork's.

@@ -258,3 +258,11 @@ Tests that only have new paths, or `farpipe fork` in place of `--fork-at`, are n
 | `history_reference.py` | A fork has the settings of all earlier requests | Those of its origin and its own request, and without `--fork-at` those of a fork that has no commit. It is queried every 800 steps, since seed 7005 outlasted its retention | |
 | The tests of A114 and L7 | Accept either outcome | Must fail while the bug is open | |
 | `make test-tsan` | Runs the simulator's scenarios and the planner's agreement tests, which have one thread | Runs only `seed_test.cc` of them, which has several. `make test` and `make test-asan` run the same tests as before | |
+
+### Token files and tokenizers
+
+| test | old check | new check | independent review |
+| --- | --- | --- | --- |
+| `test_metadata_directory_of_a_table_is_skipped` | Its control skips `_spark_metadata` | It skips `_temporary`. `test_table_is_refused_under_every_name` expects the refusal of `_spark_metadata` | |
+| `test_stale_record_of_release_031_is_replaced` | The export from a stale record succeeds with a warning | It fails, and has the right template with `--tokenizer` | |
+| `test_a_fork_does_not_take_added_files_of_a_setting_that_it_omits` | The fork is refused | It succeeds, and its start ignores exactly the omitted setting's file | |

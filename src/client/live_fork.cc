@@ -75,7 +75,7 @@ class ClusterFork {
     const RunHistory history = history_;
     if (!request_.file_config.data.train.empty() ||
         std::ranges::any_of(ReadOverrides(request_.overrides).given_settings, IsDataSetting)) {
-      request_.file_lists = FetchFileLists();
+      request_.inputs = FetchInputs();
     }
     const ForkPlan plan(request_, history, checked_commit);
     plan.AppendFork(checked_commit, last_step_, result_);
@@ -100,7 +100,7 @@ class ClusterFork {
 
  private:
   // Asks until a worker has the list of the current run.
-  std::vector<TokenFileList> FetchFileLists() const {
+  InputRecord FetchInputs() const {
     InputRecord record;
     const auto is_current = [&](const InputReference& reference) {
       return reference.kind == InputKind::kTokenFiles &&
@@ -114,7 +114,7 @@ class ClusterFork {
         continue;  // CheckWorkers reports a worker that does not answer.
       }
     }
-    return ParseTokenFileLists(record);
+    return record;
   }
 
   // A restarted or paused worker knows only its own log until it reaches every stage or times a

@@ -275,7 +275,10 @@ TokenFileList Dataset::ListFiles(const std::filesystem::path& record_directory) 
 }
 
 void Dataset::SaveRecord(const std::filesystem::path& directory) const {
-  UpdateTokenizerRecord(directory, lineage_, &tokenizer_);
+  const bool lacks_chat_settings = std::ranges::any_of(sources_, [](const Source& source) {
+    return LacksChatSettings(source.stream.files().shards());
+  });
+  UpdateTokenizerRecord(directory, lineage_, &tokenizer_, lacks_chat_settings);
   WriteTokenFileList(directory, file_list_);
   WriteMixtureRecord(directory, digest_, mixture_);
   const std::filesystem::path index_directory = directory / kIndexDirectoryName;

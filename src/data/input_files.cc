@@ -22,7 +22,7 @@ void RemoveTableMetadata(const fs::path& directory, std::vector<std::string>& pa
                          std::vector<std::string>& skipped_paths) {
   static const std::regex kPartPattern(R"(part[-.]\d{5}.*|.*\.(parquet|parq|pq))");
   static const std::regex kMetadataPattern(
-      R"(_(SUCCESS|(common_|spark_)?metadata|temporary|checkpoints?|(started|committed)_\w+))");
+      R"(_(SUCCESS|(common_)?metadata|temporary|checkpoints?|(started|committed)_\w+))");
   const auto has_underscore = [](const fs::path& name) {
     return name.native().starts_with('_') && name.native().find('=') == std::string::npos;
   };

@@ -3,6 +3,7 @@
 // Opens the data of an existing run, although its patterns may match other files by now.
 
 #include <functional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -10,11 +11,25 @@
 
 namespace farpipe {
 
+// The settings that a fork does not name. They keep the files that its base run has read.
+struct KeptFiles {
+  bool keeps_train = false;
+  bool keeps_validation = false;
+  // That of the base run first. The others supply the sources to which it gave a weight of 0.
+  std::vector<TokenFileList> file_lists;
+  // These identify the files of a base run without a list. They may be empty.
+  Mixture mixture;
+  std::function<bool(Digest)> has_digest;
+};
+
 // What is known about the data that the patterns should name.
 struct ExpectedData {
   std::vector<TokenFileList> file_lists;
   // Whether a data digest is the expected one. Null if only `file_lists` say so.
   std::function<bool(Digest)> has_digest;
+  std::vector<TokenFileList> other_lists;  // Of other runs, whose files a fork may have kept.
+  std::set<Digest> source_digests;         // Of the training sources of any run.
+  KeptFiles kept_files;                    // For a new fork.
 };
 
 struct SelectedData {
@@ -25,8 +40,9 @@ struct SelectedData {
   std::string mismatch;
 };
 
-// Opens the expected data if the matches of the patterns include it, and otherwise all matches.
-// Without a list, it looks for the files that an earlier release read. Throws as Dataset::Open.
+// Opens the expected data if the matches of the patterns include it, and otherwise all matches
+// that `kept_files` allows. Without a list, it looks for the files that an earlier release read, or
+// that a fork has kept. Throws as Dataset::Open.
 SelectedData OpenRecordedData(const DataSources& sources, const SamplingSettings& settings,
                               const ExpectedData& expected);
 

@@ -19,12 +19,14 @@ struct TableFormat {
   const char* entry_pattern = nullptr;
 };
 
-constexpr std::array<TableFormat, 5> kTableFormats = {{
+constexpr std::array<TableFormat, 7> kTableFormats = {{
     {"Delta Lake", "_delta_log"},
     {"Apache Hudi", ".hoodie"},
     {"Apache Hudi", ".hoodie_partition_metadata"},
     {"Apache Iceberg", "metadata", "@(v+([0-9])|+([0-9])-+([!.]))?(.gz).metadata.json?(.gz)"},
     {"Apache Paimon", "snapshot", "snapshot-+([0-9])"},
+    {"Spark streaming", "_spark_metadata"},
+    {"Databricks", ".", "_@(started|committed)_+([0-9])"},
 }};
 
 bool HasMarker(const fs::path& directory, const TableFormat& format) {

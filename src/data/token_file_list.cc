@@ -4,23 +4,12 @@
 #include <map>
 
 #include "base/serialize.h"
+#include "data/file_identity.h"
 
 namespace farpipe {
 namespace {
 
 namespace fs = std::filesystem;
-
-constexpr int64_t kHeadTokenCount = 1024;
-
-using FileIdentity = std::pair<int64_t, Digest>;
-
-FileIdentity GetIdentity(const TokenFile& file) { return {file.token_count, file.head_digest}; }
-
-FileIdentity ReadIdentity(const Shard& shard) {
-  std::vector<int32_t> head(std::min(kHeadTokenCount, shard.token_count));
-  if (!head.empty()) shard.ReadTokens(0, head);
-  return {shard.token_count, ComputeDigest(AsBytes(std::span(head)))};
-}
 
 fs::path FindCommonDirectory(const std::vector<Shard>& shards) {
   std::string_view prefix = shards.empty() ? std::string_view() : shards.front().file->name();
@@ -34,27 +23,9 @@ bool HasName(const std::string& path, const TokenFile& file) {
   return path == file.name || path.ends_with("/" + file.name);
 }
 
-// A file that a pattern matches. One that is still being copied cannot be opened.
-struct Candidate {
-  std::string path;
-  std::optional<FileIdentity> identity;
-};
-
-std::vector<Candidate> ReadCandidates(const std::vector<std::string>& paths) {
-  std::vector<Candidate> candidates;
-  for (const std::string& path : paths) {
-    Candidate& candidate = candidates.emplace_back(Candidate{path});
-    try {
-      candidate.identity = ReadIdentity(OpenShard(path));
-    } catch (const Error&) {
-      continue;  // The caller reports it if the run needs this file.
-    }
-  }
-  return candidates;
-}
-
-std::string DescribeAbsentFile(const TokenFile& file, const std::vector<Candidate>& candidates) {
-  for (const Candidate& candidate : candidates) {
+std::string DescribeAbsentFile(const TokenFile& file,
+                               const std::vector<CandidateFile>& candidates) {
+  for (const CandidateFile& candidate : candidates) {
     if (!HasName(candidate.path, file)) continue;
     return fmt::format("the run's token file {} has changed{}", candidate.path,
                        candidate.identity && candidate.identity->first != file.token_count
@@ -65,10 +36,10 @@ std::string DescribeAbsentFile(const TokenFile& file, const std::vector<Candidat
   return fmt::format("the run's token file {} ({} tokens) is missing", file.name, file.token_count);
 }
 
-std::optional<std::vector<std::string>> FindPrefix(const std::vector<Candidate>& candidates,
+std::optional<std::vector<std::string>> FindPrefix(const std::vector<CandidateFile>& candidates,
                                                    int64_t token_count) {
   std::vector<std::string> paths;
-  for (const Candidate& candidate : candidates) {
+  for (const CandidateFile& candidate : candidates) {
     if (token_count <= 0 || !candidate.identity) break;
     paths.push_back(candidate.path);
     token_count -= candidate.identity->first;
@@ -140,9 +111,9 @@ bool HasRecordedLayout(const ShardSequence& files, const SourceFiles& recorded) 
 std::optional<std::vector<std::string>> FindRecordedFiles(const SourceFiles& recorded,
                                                           const std::vector<std::string>& paths,
                                                           std::string& mismatch) {
-  const std::vector<Candidate> candidates = ReadCandidates(paths);
+  const std::vector<CandidateFile> candidates = ReadCandidates(paths);
   std::multimap<FileIdentity, std::string> unused;
-  for (const Candidate& candidate : candidates) {
+  for (const CandidateFile& candidate : candidates) {
     if (candidate.identity) unused.emplace(*candidate.identity, candidate.path);
   }
   std::vector<std::string> selected;

@@ -135,11 +135,18 @@ DataTokenizer MergeDataSettings(const RunTokenizer& base, const DataTokenizer& d
   }
   if (merged.DiffersFrom(data)) return merged;
   if (!merged.file) return data.FindDigest() ? data : merged;
-  if (data.file) MergeCorpusSettings(*data.file, *merged.file);
+  if (data.file) {
+    MergeCorpusSettings(*data.file, *merged.file);
+  } else if (data.identity && data.identity->layout) {
+    TokenizerFile of_headers;
+    AdoptDocumentTokens(*data.identity, of_headers);
+    MergeCorpusSettings(of_headers, *merged.file);
+  }
   return merged;
 }
 
-void AddRunTokenizer(const DataTokenizer& data, const RunLineage& lineage, InputRecord& record) {
+void AddRunTokenizer(const DataTokenizer& data, bool lacks_chat_settings, const RunLineage& lineage,
+                     InputRecord& record) {
   const auto is_whole = [](const RunTokenizer& run) {
     return run.is_intact && run.coverage >= Coverage::kUnverified;
   };
@@ -152,9 +159,13 @@ void AddRunTokenizer(const DataTokenizer& data, const RunLineage& lineage, Input
     base = FindRunTokenizer(record, lineage.parent_key);
   }
   const DataTokenizer merged = MergeDataSettings(base, data);
-  const Coverage coverage = is_whole(base) || (!is_fork && !lineage.lacks_checkpoint)
-                                ? Coverage::kComplete
-                                : Coverage::kPartial;
+  const bool has_earlier_chats = base.tokenizer.file && base.tokenizer.file->ParsesSpecialTokens();
+  const bool may_lack_template = lacks_chat_settings && !has_earlier_chats &&
+                                 (!merged.file || ReadChatTemplates(*merged.file).empty());
+  const Coverage coverage =
+      !may_lack_template && (is_whole(base) || (!is_fork && !lineage.lacks_checkpoint))
+          ? Coverage::kComplete
+          : Coverage::kPartial;
   if (!own.reference || ComputeRank(merged, coverage) > own.reference->rank) {
     AddTokenizer(merged, lineage.key, coverage, record);
   }
@@ -228,10 +239,12 @@ DataTokenizer ReadRecordedTokenizer(const fs::path& directory) {
 }
 
 void UpdateTokenizerRecord(const fs::path& directory, const RunLineage& lineage,
-                           const DataTokenizer* data_tokenizer) try {
+                           const DataTokenizer* data_tokenizer, bool lacks_chat_settings) try {
   InputRecord record = ReadTokenizerRecord(directory);
   AssignLegacyTokenizer(lineage, record);
-  if (data_tokenizer != nullptr) AddRunTokenizer(*data_tokenizer, lineage, record);
+  if (data_tokenizer != nullptr) {
+    AddRunTokenizer(*data_tokenizer, lacks_chat_settings, lineage, record);
+  }
   WriteInputRecord(directory, record);
   if (!IsConverted(directory)) {
     AppendTextFile(GetInputDirectory(directory) / kConvertedFileName, "");
@@ -244,6 +257,14 @@ void UpdateTokenizerRecord(const fs::path& directory, const RunLineage& lineage,
   if (current.FindDigest() && !has_plain_copy) WritePlainTokenizerCopy(current, directory);
 } catch (const fs::filesystem_error& error) {
   throw Error("cannot record the tokenizer: {}", error.what());
+}
+
+bool LacksChatSettings(const std::vector<Shard>& shards) {
+  return std::ranges::any_of(shards, [](const Shard& shard) {
+    return shard.tokenizer && shard.tokenizer->layout &&
+           shard.tokenizer->layout->parses_special_tokens &&
+           !FindTokenizerFile(fs::path(shard.file->name()).parent_path());
+  });
 }
 
 bool ContradictsRecord(const fs::path& run_directory, const DataTokenizer& tokenizer) {

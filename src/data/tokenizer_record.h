@@ -46,9 +46,13 @@ DataTokenizer ReadRecordedTokenizer(const std::filesystem::path& directory);
 // Durably converts the record of an earlier release, and repairs the plain copy and the objects
 // from each other. With `data_tokenizer`, it also records the tokenizer of the run of `lineage`,
 // unless one that is as complete is named already: that of its parent, with the settings of its
-// data added as MergeCorpusSettings does. No other run's tokenizer changes. Throws Error.
+// data added as MergeCorpusSettings does. No other run's tokenizer changes. See LacksChatSettings
+// for `lacks_chat_settings`. Throws Error.
 void UpdateTokenizerRecord(const std::filesystem::path& directory, const RunLineage& lineage,
-                           const DataTokenizer* data_tokenizer);
+                           const DataTokenizer* data_tokenizer, bool lacks_chat_settings = false);
+
+// Whether a shard holds rendered chats, and the tokenizer with their template is not beside it.
+bool LacksChatSettings(const std::vector<Shard>& shards);
 
 // Whether `tokenizer` differs from the one in `run_directory`, and damage cannot be the cause: a
 // copy without a checksum yields to the headers of shards that the run has used.

@@ -94,6 +94,7 @@ ForkResult ForkDirectory(const ForkRequest& request) {
   }
   if (request.is_dry_run) return result;
   plan.WriteFileLists(output_directory);
+  plan.WriteChatTemplate(output_directory, result.history);
   directories.push_back(output_directory);
   // A migration pins the steps of all but the last run, so it must not see the new fork.
   const RunHistory stored_history(result.history.begin(),
@@ -105,6 +106,8 @@ ForkResult ForkDirectory(const ForkRequest& request) {
   }
   for (const fs::path& directory : directories) {
     try {
+      // A worker reads only its own state directory.
+      if (directory.filename() != kTrainerStateDirectoryName) plan.WriteFileLists(directory);
       ActivateRun(file_system, directory, result.history);
     } catch (const Error& error) {
       if (!HasSameRuns(ReadOutputHistory(output_directory), result.history)) throw;

@@ -4,6 +4,9 @@
 #include <functional>
 
 #include "config/settings_table.h"
+#include "data/recorded_data.h"
+#include "data/tokenizer_merge.h"
+#include "data/tokenizer_record.h"
 #include "fork/stored_mixtures.h"
 #include "stage/run_inputs.h"
 
@@ -24,8 +27,8 @@ Config CreateDataConfig(Config config, const RunRecord& run) {
 }
 
 DataIdentity GetDataIdentity(const RunInputs& inputs) {
-  return {inputs.dataset->digest(), inputs.dataset->mixture(), inputs.dataset->tokenizer(),
-          inputs.dataset->file_list(), inputs.file_mismatch};
+  return {inputs.dataset->digest(),    inputs.dataset->mixture(), inputs.dataset->tokenizer(),
+          inputs.dataset->file_list(), inputs.file_mismatch,      !inputs.file_notes.empty()};
 }
 
 class ChangeSelector {
@@ -104,50 +107,67 @@ class ChangeSelector {
 
   RunInputs OpenRecordedFiles(const Config& config) const {
     return OpenWorkerInputs(config, request_.record_directory, /*is_existing_run=*/false,
-                            {.file_lists = request_.file_lists, .logs_notes = false});
+                            {.file_lists = peer_file_lists_, .logs_notes = false});
   }
 
-  // An earlier release recorded no list, so the base run's files are sought among the matches of
-  // its own patterns, and of the fork's without the last ones. Returns an empty list if that fails.
-  TokenFileList FindBaseFiles(Config config) const {
-    const RunRecord& base = history_.at(changes_.base_index);
-    std::vector<DataConfig> candidates = {FindBaseData(), request_.file_config.data};
-    for (DataConfig data = config.data; !data.train.empty(); data.train.pop_back()) {
-      if (!data.train_weights.empty()) data.train_weights.resize(data.train.size());
-      candidates.push_back(data);
+  // An earlier release recorded no list, so the run's files are sought among the matches of its
+  // own patterns, and of the fork's without the last ones.
+  std::optional<TokenFileList> RecoverFileList(int run_index, DataConfig fork_data) const {
+    const RunRecord& run = history_.at(run_index);
+    if (!run.data_digest) return std::nullopt;
+    const fs::path& directory = request_.record_directory;
+    std::vector<DataConfig> candidates =
+        ListDataCandidates(directory, request_.file_config.data, run_index);
+    candidates.insert(candidates.begin(), ReadOverrides(run.data_overrides).data);
+    for (; !fork_data.train.empty(); fork_data.train.pop_back()) {
+      if (!fork_data.train_weights.empty()) fork_data.train_weights.resize(fork_data.train.size());
+      candidates.push_back(fork_data);
     }
     for (const DataConfig& data : candidates) {
-      config.data = data;
       try {
-        const RunInputs inputs =
-            OpenWorkerInputs(config, request_.record_directory, /*is_existing_run=*/true,
-                             {.data_digest = base.data_digest, .logs_notes = false});
-        if (HasData(base, inputs.dataset->digest())) return inputs.dataset->file_list();
+        const RunInputs inputs = OpenWorkerInputs(
+            CreateDataConfig({.data = data}, run), directory, /*is_existing_run=*/true,
+            {.data_digest = run.data_digest, .logs_notes = false});
+        if (inputs.dataset->digest() == *run.data_digest) return inputs.dataset->file_list();
       } catch (const Error&) {
-        continue;
+        continue;  // The fork may replace data that no longer exists.
       }
     }
-    return {};
+    return std::nullopt;
   }
 
-  // Opens every file that the patterns match now.
-  DataIdentity IdentifyAllFiles(const Config& config) const {
+  // Returns that of the base run first, and then those of later runs before earlier ones.
+  std::vector<TokenFileList> CollectFileLists(const DataConfig& fork_data) const {
     const fs::path& directory = request_.record_directory;
-    const RunInputs inputs = OpenNewRunInputs(config, directory);
-    DataIdentity data = GetDataIdentity(inputs);
-    std::vector<TokenFileList> lists = request_.file_lists;
-    if (!directory.empty()) {
-      lists = ParseTokenFileLists(ReadStoredInputs(directory, InputKind::kTokenFiles));
-    }
-    const auto is_base = [&](Digest digest) {
-      return HasData(history_.at(changes_.base_index), digest);
+    std::vector<TokenFileList> lists =
+        directory.empty()
+            ? peer_file_lists_
+            : ParseTokenFileLists(ReadStoredInputs(directory, InputKind::kTokenFiles));
+    const auto get_rank = [&](const TokenFileList& list) {
+      const auto has_data = [&](const RunRecord& run) { return HasData(run, list.data_digest); };
+      if (has_data(history_.at(changes_.base_index))) return ptrdiff_t{-1};
+      return std::find_if(history_.rbegin(), history_.rend(), has_data) - history_.rbegin();
     };
-    if (!is_base(data.digest) &&
-        std::ranges::none_of(lists, is_base, &TokenFileList::data_digest)) {
-      data.base_file_list = FindBaseFiles(config);
-      lists.push_back(data.base_file_list);
+    const int base_index = changes_.base_index;
+    for (const int index : {base_index, std::max(history_.at(base_index).parent_index, 0)}) {
+      const auto is_listed = std::bind_front(HasData, std::cref(history_.at(index)));
+      if (std::ranges::any_of(lists, is_listed, &TokenFileList::data_digest)) continue;
+      if (auto list = RecoverFileList(index, fork_data)) lists.push_back(std::move(*list));
     }
-    data.growths = ListGrownSources(lists, data.file_list);
+    std::ranges::stable_sort(lists, {}, get_rank);
+    return lists;
+  }
+
+  // Opens every file that the named patterns match now, and the base run's files of the others.
+  DataIdentity IdentifyForkFiles(const Config& config) const {
+    const RunRecord& base = history_.at(changes_.base_index);
+    const KeptFiles kept{keeps_train_files_, keeps_validation_files_, CollectFileLists(config.data),
+                         base.mixture, std::bind_front(HasData, base)};
+    DataIdentity data = GetDataIdentity(OpenNewRunInputs(config, request_.record_directory, kept));
+    if (!kept.file_lists.empty() && HasData(base, kept.file_lists.front().data_digest)) {
+      data.base_file_list = kept.file_lists.front();
+    }
+    data.growths = ListGrownSources(kept.file_lists, data.file_list);
     return data;
   }
 
@@ -155,14 +175,14 @@ class ChangeSelector {
     Config config = changes_.config;
     config.data = data;
     config = CreateDataConfig(config, history_.at(changes_.base_index));
-    return adds_files ? IdentifyAllFiles(config) : GetDataIdentity(OpenRecordedFiles(config));
+    return adds_files ? IdentifyForkFiles(config) : GetDataIdentity(OpenRecordedFiles(config));
   } catch (const Error&) {
     // The workers check the paths of an earlier fork, which this machine need not have.
     const auto run =
         std::ranges::find(history_, ListDataSettings({.data = data}), &RunRecord::data_overrides);
     if (run == history_.end() || !request_.record_directory.empty()) throw;
     DataIdentity identity{run->data_digest.value(), run->mixture};
-    const std::vector<TokenFileList>& lists = request_.file_lists;
+    const std::vector<TokenFileList>& lists = peer_file_lists_;
     const auto list = std::ranges::find(lists, identity.digest, &TokenFileList::data_digest);
     if (list != lists.end()) identity.growths = ListGrownSources(lists, *list);
     return identity;
@@ -202,31 +222,80 @@ class ChangeSelector {
       throw Error("to change {}, pass CONFIG, or set both data.train and data.validation",
                   *setting);
     }
+    // Beside --set, CONFIG names only the patterns that were edited in it.
+    DataConfig base_data = inherits_patterns_ ? config.data : FindBaseData();
+    if (base_data.train.empty()) base_data = config.data;
+    keeps_train_files_ = !IsOverridden("data.train") && config.data.train == base_data.train;
+    keeps_validation_files_ =
+        !IsOverridden("data.validation") && config.data.validation == base_data.validation;
     ApplyOverrides(config, request_.overrides);
     if (config.data.train.empty()) throw Error("data.train must name at least one shard");
     return config.data;
   }
 
-  // The patterns that --set does not name may match other files than the base run has read.
-  void CheckUnnamedFiles() const {
+  // The base run's files of a setting that --set does not name may have changed or be missing.
+  void CheckUnnamedFiles() {
     const RunRecord& base = history_.at(changes_.base_index);
     const DataIdentity& data = changes_.data;
     if (base.mixture.empty() || data.file_list.sources.empty()) return;
-    const auto is_grown = [&](const SourceGrowth& growth) {
-      return std::ranges::count(data.mixture, growth.digest, &MixtureSource::digest) >
-             std::ranges::count(base.mixture, growth.digest, &MixtureSource::digest);
+    const bool has_same_validation = !HasOtherValidationData(base, data);
+    const auto is_known = [&](const MixtureSource& source) {
+      return std::ranges::any_of(history_, [&](const RunRecord& run) {
+        return std::ranges::count(run.mixture, source.digest, &MixtureSource::digest) > 0;
+      });
     };
+    // New weights may join or divide the sources. Only a list then says which files they had.
+    const bool has_same_train =
+        IsOverridden("data.train_weights")
+            ? !data.base_file_list.sources.empty() || std::ranges::all_of(data.mixture, is_known)
+            : data.mixture == base.mixture;
     const char* name = nullptr;
-    if (!IsOverridden("data.validation") && HasOtherValidationData(base, data)) {
+    if (inherits_patterns_ && keeps_validation_files_ && !has_same_validation) {
       name = "data.validation";
-    } else if (!IsOverridden("data.train") && std::ranges::any_of(data.growths, is_grown)) {
+    } else if (inherits_patterns_ && keeps_train_files_ && !has_same_train) {
       name = "data.train";
     }
-    if (name == nullptr) return;
-    throw Error(
-        "{0} now matches other files than the run has read, and the fork does not name it; add "
-        "--set {0} with the patterns or the files that the fork should read",
-        name);
+    if (name != nullptr) {
+      throw Error(
+          "{0} no longer matches the files that the run has read, and the fork does not name it; "
+          "restore them, or add --set {0} with the files that the fork should read",
+          name);
+    }
+    if (!has_same_validation && !IsOverridden("data.validation")) {
+      changes_.notes.emplace_back(
+          "data.validation of CONFIG matches other tokens than the run has read, so the fork's "
+          "validation loss is not comparable with the earlier one");
+    }
+  }
+
+  // Workers read no settings from new paths if the tokens are those that they have already.
+  void CompareChatTemplates() {
+    const RunRecord& base = history_.at(changes_.base_index);
+    const std::optional<TokenizerFile>& file = changes_.data.tokenizer.file;
+    if (!file || ReadChatTemplates(*file).empty()) return;
+    const auto has_data = [&](const RunRecord& run) { return HasData(run, changes_.data.digest); };
+    if (std::ranges::none_of(history_, has_data)) return;
+    const fs::path& directory = request_.record_directory;
+    std::optional<TokenizerFile> recorded =
+        FindRunTokenizer(directory.empty() ? request_.inputs : ReadTokenizerRecord(directory),
+                         ComputeLineageKey(ParseDefinition(base.definition)))
+            .tokenizer.file;
+    if (recorded && !ReadChatTemplates(*recorded).empty()) {
+      if (ReadChatTemplates(*recorded) == ReadChatTemplates(*file)) return;
+      recorded->name = "the run's recorded tokenizer";
+      // An earlier release may have accepted the data of CONFIG.
+      if (!IsOverridden("data.train")) return;
+      if (file->ParsesSpecialTokens()) CheckSameChatTemplate(*recorded, *file);
+    } else if (!directory.empty()) {
+      changes_.adds_chat_template = true;
+      return;
+    } else if (!recorded) {
+      return;
+    }
+    if (!has_data(base)) return;
+    changes_.notes.push_back(fmt::format(
+        "data.train has the run's tokens, so the run does not take the chat template of {}",
+        file->name));
   }
 
   void SelectData() {
@@ -235,7 +304,8 @@ class ChangeSelector {
     changes_.config.data = SelectNamedData();
     if (!changes_.config.data.train.empty()) {
       changes_.data = Identify(changes_.config.data, /*adds_files=*/true);
-      if (inherits_patterns_) CheckUnnamedFiles();
+      CheckUnnamedFiles();
+      CompareChatTemplates();
       changes_.data_overrides = HasData(current, changes_.data.digest)
                                     ? current.data_overrides
                                     : ListDataSettings(changes_.config);
@@ -258,8 +328,11 @@ class ChangeSelector {
 
   const ForkRequest& request_;
   const RunHistory& history_;
+  const std::vector<TokenFileList> peer_file_lists_ = ParseTokenFileLists(request_.inputs);
   ForkChanges changes_;
   bool inherits_patterns_ = false;  // --set changes a part of the base run's [data] table.
+  bool keeps_train_files_ = false;  // See KeptFiles.
+  bool keeps_validation_files_ = false;
 };
 
 }  // namespace
@@ -267,16 +340,17 @@ class ChangeSelector {
 DataIdentity IdentifyData(Config config, const RunHistory& history,
                           const std::filesystem::path& record_directory) {
   config = CreateDataConfig(std::move(config), history.back());
+  const auto is_history_data = [&](Digest digest) {
+    return std::ranges::any_of(history, [&](const RunRecord& run) { return HasData(run, digest); });
+  };
   const auto identify = [&](std::optional<Digest> expected_digest) {
-    return GetDataIdentity(OpenWorkerInputs(config, record_directory, /*is_existing_run=*/false,
-                                            {.data_digest = expected_digest, .logs_notes = false}));
+    return GetDataIdentity(OpenWorkerInputs(
+        config, record_directory, /*is_existing_run=*/false,
+        {.data_digest = expected_digest, .logs_notes = false, .is_history_data = is_history_data}));
   };
   DataIdentity data = identify(std::nullopt);
-  if (std::ranges::any_of(history,
-                          [&](const RunRecord& run) { return HasData(run, data.digest); })) {
-    return data;
-  }
-  // The directory may list the files of a run outside `history`, or lack the list of an old one.
+  if (is_history_data(data.digest)) return data;
+  // The directory may list the files of a run outside `history`.
   std::set<Digest> digests;
   for (const RunRecord& run : RunHistory(history.rbegin(), history.rend())) {
     if (!run.data_digest || !digests.insert(*run.data_digest).second) continue;

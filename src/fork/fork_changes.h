@@ -26,7 +26,7 @@ struct ForkRequest {
   std::optional<Step> step;                // Empty for the last commit.
   std::string run;                         // The value of --run, or empty.
   std::filesystem::path record_directory;  // That of OpenRunInputs. Empty for an address.
-  std::vector<TokenFileList> file_lists;   // Those that an address's workers have recorded.
+  InputRecord inputs;                      // What an address's workers have recorded.
   bool takes_parent_data = false;
   bool is_forced = false;
   bool is_dry_run = false;
@@ -35,11 +35,12 @@ struct ForkRequest {
 struct DataIdentity {
   Digest digest;
   Mixture mixture;
-  DataTokenizer tokenizer;    // Empty if it is unknown.
-  TokenFileList file_list;    // Empty if the files were not opened.
-  std::string file_mismatch;  // See SelectedData.
+  DataTokenizer tokenizer;         // Empty if it is unknown.
+  TokenFileList file_list;         // Empty if the files were not opened.
+  std::string file_mismatch;       // See SelectedData.
+  bool has_ignored_files = false;  // The patterns match other files too.
   std::vector<SourceGrowth> growths;
-  TokenFileList base_file_list;  // Empty unless the fork had to search for its base run's files.
+  TokenFileList base_file_list;  // Of the fork's base run. Empty if it is unknown.
 };
 
 // Reads the data that `config`, a result of ReadConfig, names for a fork of `history`.
@@ -64,7 +65,8 @@ struct ForkChanges {
   int base_index = 0;                         // Of the run that supplies all other settings.
   std::vector<std::string> data_overrides;    // See RunRecord.
   std::set<std::string> overridden_settings;  // The names that --set gives.
-  std::vector<std::string> notes;             // About the values of CONFIG that are left out.
+  bool adds_chat_template = false;  // The data has the base run's tokens, and a template too.
+  std::vector<std::string> notes;   // About the values of CONFIG that are left out.
 };
 
 // --set names each value that it gives. So does CONFIG, except for a value that neither the base

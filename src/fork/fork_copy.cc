@@ -3,8 +3,11 @@
 #include <algorithm>
 #include <array>
 
+#include "data/mixture_record.h"
+#include "data/tokenizer_record.h"
 #include "fork/directory_fork.h"
 #include "fork/run_selection.h"
+#include "stage/run_inputs.h"
 #include "store/files.h"
 #include "store/report_views.h"
 #include "store/run_directory.h"
@@ -47,6 +50,21 @@ void CopyDirectory(const fs::path& source, const fs::path& target) {
       const Bytes content = ReadFilePrefix(file_system, source / name, SIZE_MAX);
       ReplaceFile(file_system, target / name, [&](File& file) { file.Write(0, content); });
     }
+  }
+}
+
+// Replaces what CopyDirectory took from another source, which may be damaged or stale.
+void CopyVerifiedInputs(const fs::path& source, const RunHistory& history, const fs::path& target) {
+  InputRecord record = ReadInputRecord(source);
+  const RunLineage lineage = GetLineage(history);
+  // The first start assigns an earlier release's tokenizer to the runs that it does not name.
+  std::erase_if(record.references, [&](const InputReference& reference) {
+    return reference.kind == InputKind::kTokenizer &&
+           std::ranges::count(lineage.earlier_keys, reference.owner) == 0;
+  });
+  WriteInputRecord(target, record);
+  for (const auto& [digest, mixture] : ReadMixtureRecords(source)) {
+    WriteMixtureRecord(target, digest, mixture);
   }
 }
 
@@ -110,7 +128,11 @@ void WriteCopy(const fs::path& source_directory, const RunHistory& history,
     for (const char* name : kInputDirectoryNames)
       CopyDirectory(directory / name, output_directory / name);
   }
+  for (const fs::path& directory : directories) {
+    CopyVerifiedInputs(directory, history, output_directory);
+  }
   plan.WriteFileLists(output_directory);
+  plan.WriteChatTemplate(output_directory, history);
   {
     Store store(file_system, staging_directory, history.front().run_id, history);
     store.Open(/*max_recent_commits=*/1);

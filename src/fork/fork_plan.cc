@@ -4,8 +4,10 @@
 
 #include <algorithm>
 
+#include "data/tokenizer_record.h"
 #include "fork/fork_definition.h"
 #include "fork/stored_mixtures.h"
+#include "stage/run_inputs.h"
 #include "store/abandoned_retention.h"
 
 namespace farpipe {
@@ -59,6 +61,12 @@ void ForkPlan::WriteFileLists(const std::filesystem::path& directory) const {
   for (const TokenFileList* list : {&changes_.data.base_file_list, &changes_.data.file_list}) {
     if (!list->sources.empty()) WriteTokenFileList(directory, *list);
   }
+}
+
+void ForkPlan::WriteChatTemplate(const std::filesystem::path& directory,
+                                 const RunHistory& history) const {
+  if (changes_.adds_chat_template)
+    UpdateTokenizerRecord(directory, GetLineage(history), &tokenizer());
 }
 
 bool ForkPlan::IsRepeated(const RunRecord& fork, Step last_step) const {

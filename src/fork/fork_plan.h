@@ -42,6 +42,8 @@ class ForkPlan {
 
   // Durably records the token files that the plan has opened.
   void WriteFileLists(const std::filesystem::path& directory) const;
+  // Durably records a chat template that only the fork's paths have, for the last run of `history`.
+  void WriteChatTemplate(const std::filesystem::path& directory, const RunHistory& history) const;
   const DataTokenizer& tokenizer() const { return changes_.data.tokenizer; }
 
  private:

@@ -2,6 +2,8 @@
 
 #include "base/log_output.h"
 #include "config/gradient_noise.h"
+#include "data/dataset.h"
+#include "data/mixture_record.h"
 #include "fork/cluster_check.h"
 #include "fork/command_check.h"
 #include "fork/fork_changes.h"
@@ -36,11 +38,31 @@ void CheckArithmeticIsCurrent(const Config& config, const RunHistory& history,
                                                                 : ListDataSettings(config)));
 }
 
+std::optional<DataIdentity> IdentifyCommandData(const Config& config, const RunHistory& history,
+                                                const fs::path& directory) try {
+  if (history.empty()) return std::nullopt;
+  return IdentifyData({.data = config.data}, history, directory);
+} catch (const Error&) {
+  return std::nullopt;
+}
+
+// Before release 0.3.0 only the run's ID, which OpenRunInputs does not know, identified its files.
+void RecordLegacyFiles(const DataIdentity& data, const fs::path& output_directory) {
+  if (!ReadMixtureRecords(output_directory).empty() || !HasCommits(output_directory)) return;
+  WriteTokenFileList(output_directory, data.file_list);
+  for (const fs::path& directory : ListStateDirectories(GetPosixFileSystem(), output_directory)) {
+    if (directory.filename() != kTrainerStateDirectoryName) {
+      WriteTokenFileList(directory, data.file_list);
+    }
+  }
+}
+
 CommandCheck CheckCommandIsAccepted(const Config& config, const fs::path& output_directory,
-                                    const RunHistory& history) {
-  std::string file_mismatch;
-  CommandCheck check = CheckCommand(
-      config, ReadCommandData(config, history, output_directory, &file_mismatch), history);
+                                    const RunHistory& history,
+                                    const std::optional<DataIdentity>& data) {
+  const std::string file_mismatch = data ? data->file_mismatch : "";
+  CommandCheck check =
+      CheckCommand(config, data ? std::optional(data->digest) : std::nullopt, history);
   if (!check.IsAccepted()) {
     throw Error("{}{}{}", file_mismatch, file_mismatch.empty() ? "" : ". Unless it is restored, ",
                 DescribeRefusal(check, history, {output_directory}));
@@ -93,13 +115,9 @@ Config CreateReplayConfig(Config config, int run_index) {
 }
 
 std::optional<Digest> ReadCommandData(const Config& config, const RunHistory& history,
-                                      const fs::path& directory, std::string* file_mismatch) try {
-  if (history.empty()) return std::nullopt;
-  const DataIdentity data = IdentifyData({.data = config.data}, history, directory);
-  if (file_mismatch != nullptr) *file_mismatch = data.file_mismatch;
-  return data.digest;
-} catch (const Error&) {
-  return std::nullopt;
+                                      const fs::path& directory) {
+  const std::optional<DataIdentity> data = IdentifyCommandData(config, history, directory);
+  return data ? std::optional(data->digest) : std::nullopt;
 }
 
 RunHistory ReadOutputHistory(const fs::path& output_directory) {
@@ -120,14 +138,19 @@ Config SelectRun(const Config& config, const fs::path& output_directory, bool is
   if (output_directory.empty()) return CompleteForNewRun(config);
   CheckCopyIsComplete(output_directory);
   CheckDirectoryIsCompatible(output_directory);
-  const auto check_command = std::bind_front(CheckCommandIsAccepted, config, output_directory);
+  const auto check_command = [&](const RunHistory& history) {
+    CheckCommandIsAccepted(config, output_directory, history,
+                           IdentifyCommandData(config, history, output_directory));
+  };
   if (!is_dry_run) RepairOutputHistories(output_directory, check_command);
   CheckClusterCanResume(config.cluster, output_directory);
   RunHistory history = ReadOutputHistory(output_directory);
   RepairLegacyDefinition(output_directory, config.data, history);
-  const CommandCheck check = check_command(history);
+  const std::optional<DataIdentity> data = IdentifyCommandData(config, history, output_directory);
+  const CommandCheck check = CheckCommandIsAccepted(config, output_directory, history, data);
   Config stored = CompleteForStoredRun(config, history);
   CheckArithmeticIsCurrent(stored, history, output_directory);
+  if (data && data->has_ignored_files && !is_dry_run) RecordLegacyFiles(*data, output_directory);
   for (const std::string& note : check.notes) LogToStderr("farpipe: note: {}", note);
   return stored;
 }

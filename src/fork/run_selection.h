@@ -24,8 +24,7 @@ Config CreateReplayConfig(Config config, int run_index);
 // fork may have made it unnecessary. `directory` is the record directory of OpenRunInputs.
 // `file_mismatch` may receive that of DataIdentity.
 std::optional<Digest> ReadCommandData(const Config& config, const RunHistory& history,
-                                      const std::filesystem::path& directory,
-                                      std::string* file_mismatch = nullptr);
+                                      const std::filesystem::path& directory);
 
 // Returns the longest history in an output directory and its state directories. A fork is committed
 // once any of them has it.

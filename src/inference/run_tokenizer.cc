@@ -6,11 +6,14 @@
 namespace farpipe {
 namespace {
 
-void PrintTemplateWarning(std::string_view author) {
-  fmt::print(stderr,
-             "farpipe: warning: the tokenizer may lack a chat template, because it was recorded by "
-             "{}. Add the state directories of the other workers\n",
-             author);
+// Returns what identifies the vocabulary, without settings that may be wrong for `step`.
+StepTokenizer RefuseTokenizer(const RunTokenizer& known, std::string_view cause, Step step) {
+  const std::optional<Digest> digest = known.tokenizer.FindDigest();
+  return {{digest ? std::optional(TokenizerIdentity{*digest}) : std::nullopt},
+          fmt::format("no SOURCE has the tokenizer and the chat template of step {}: {}. Add "
+                      "another worker's state directory, or pass --tokenizer with the file of that "
+                      "step's corpus or initial weights",
+                      step, cause)};
 }
 
 }  // namespace
@@ -57,25 +60,32 @@ StepTokenizer TokenizerCollector::FindTokenizer(
     if (is_unrecorded && of_data.FindDigest()) return {std::move(of_data)};
   }
   if (!run.is_intact && (run.reference || any.reference)) {
-    const std::optional<Digest> digest = any.tokenizer.FindDigest();
-    return {{digest ? std::optional(TokenizerIdentity{*digest}) : std::nullopt},
-            fmt::format("no SOURCE has an intact copy of {}, with the tokenizer and the chat "
-                        "template of step {}. Add another worker's state directory, or pass "
-                        "--tokenizer with the file of that step's corpus",
-                        run.reference ? GetInputObjectPath("", run.reference->digest).string()
-                                      : fmt::format("inputs/tokenizer-{}-*", run_key.ToHex()),
-                        step.record.step)};
+    const std::string name = run.reference ? GetInputObjectPath("", run.reference->digest).string()
+                                           : fmt::format("inputs/tokenizer-{}-*", run_key.ToHex());
+    return RefuseTokenizer(any, name + " is missing or damaged", step.record.step);
   }
   // The run's data named no tokenizer file, but that of another run of its history did.
   if (!run.tokenizer.file) return {any.reference ? any.tokenizer : run.tokenizer};
+  TokenizerFile& file = *run.tokenizer.file;
+  const ForkPoint& fork = step.definition.origin.fork;
+  const bool has_changed_data = !fork.source_positions.empty();
+  // The original run's stale record is that of a fork, which may have added the chats.
+  if (run.coverage == TokenizerCoverage::kStale &&
+      (has_changed_data || (fork.step == 0 && file.ParsesSpecialTokens()))) {
+    return RefuseTokenizer(run, "an earlier release recorded them for another run of the history",
+                           step.record.step);
+  }
   if (run.coverage == TokenizerCoverage::kPartial) {
-    CompleteFromLegacyRecord(record_, *run.tokenizer.file);
-    if (ReadChatTemplates(*run.tokenizer.file).empty()) {
-      PrintTemplateWarning("a worker without the settings of the earlier runs or initial weights");
+    CompleteFromLegacyRecord(record_, file);
+    // Rendered chats need a tokenizer.json. The original run of release 0.1.0 has no reference.
+    const bool may_be_incomplete =
+        (may_lack_template || file.ParsesSpecialTokens() || (has_changed_data && file.IsJson())) &&
+        FindRunTokenizer(record_, Digest()).reference;
+    if (may_be_incomplete && ReadChatTemplates(file).empty()) {
+      return RefuseTokenizer(
+          run, "their record lacks the settings of a corpus or of the initial weights",
+          step.record.step);
     }
-  } else if (run.coverage == TokenizerCoverage::kStale &&
-             !step.definition.origin.fork.source_positions.empty()) {
-    PrintTemplateWarning("an earlier release before a fork changed the data");
   }
   return {std::move(run.tokenizer)};
 }

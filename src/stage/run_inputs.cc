@@ -49,16 +49,27 @@ ExpectedData FindExpectedData(const Config& config, const std::filesystem::path&
     expected.has_digest = std::bind_front(HasData, config.history.back());
   } else if (peers.data_digest) {
     expected.has_digest = std::bind_front(std::equal_to(), *peers.data_digest);
-  } else if (!expected.file_lists.empty()) {
-    return expected;
-  } else if (!used_data.empty()) {
-    expected.has_digest = [used_data](Digest digest) { return used_data.contains(digest); };
+  } else if (!expected.file_lists.empty() || !used_data.empty() || peers.is_history_data) {
+    // The runs of earlier releases have no list, although their forks may have one.
+    std::set<Digest> digests;
+    for (const TokenFileList& list : expected.file_lists) digests.insert(list.data_digest);
+    for (const auto& [digest, mixture] : used_data) digests.insert(digest);
+    expected.has_digest = [digests, is_history_data = peers.is_history_data](Digest digest) {
+      return digests.contains(digest) || (is_history_data && is_history_data(digest));
+    };
   } else if (!record_directory.empty() && HasCommits(record_directory)) {
     // Releases before 0.3.0 did not record which data a run has used. The caller compares run IDs.
     expected.has_digest = [](Digest /*digest*/) { return true; };
   }
-  std::erase_if(expected.file_lists,
-                [&](const TokenFileList& list) { return !expected.has_digest(list.data_digest); });
+  for (TokenFileList& list : std::exchange(expected.file_lists, {})) {
+    (expected.has_digest(list.data_digest) ? expected.file_lists : expected.other_lists)
+        .push_back(std::move(list));
+  }
+  const auto add_sources = [&](const Mixture& mixture) {
+    for (const MixtureSource& source : mixture) expected.source_digests.insert(source.digest);
+  };
+  for (const auto& [digest, mixture] : used_data) add_sources(mixture);
+  for (const RunRecord& run : config.history) add_sources(run.mixture);
   return expected;
 }
 
@@ -169,8 +180,10 @@ RunInputs OpenExistingRunInputs(const Config& config,
   return OpenWorkerInputs(config, record_directory, /*is_existing_run=*/true, {});
 }
 
-RunInputs OpenNewRunInputs(const Config& config, const std::filesystem::path& record_directory) {
-  return OpenConfiguredInputs(config, record_directory, /*is_existing_run=*/false, {});
+RunInputs OpenNewRunInputs(const Config& config, const std::filesystem::path& record_directory,
+                           const KeptFiles& kept_files) {
+  return OpenConfiguredInputs(config, record_directory, /*is_existing_run=*/false,
+                              {.kept_files = kept_files});
 }
 
 }  // namespace farpipe

@@ -1,11 +1,14 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 
 #include "config/config.h"
 #include "data/dataset.h"
 
 namespace farpipe {
+
+struct KeptFiles;
 
 // What determines a run, and the ID that names it.
 struct RunInputs {
@@ -34,6 +37,8 @@ struct PeerData {
   std::optional<Digest> data_digest;  // Of a run that is not a fork.
   std::vector<TokenFileList> file_lists;
   bool logs_notes = true;  // About ignored, changed and missing files.
+  // Whether any run of the history has this data digest. May be null.
+  std::function<bool(Digest)> is_history_data;
 };
 
 // Opens and checks the data of `config`. Throws Error, naming the setting or the file.
@@ -47,7 +52,9 @@ RunInputs OpenExistingRunInputs(const Config& config,
 // One of the two, with what `peers` have recorded too.
 RunInputs OpenWorkerInputs(const Config& config, const std::filesystem::path& record_directory,
                            bool is_existing_run, const PeerData& peers);
-// Opens every file that the patterns match, for a new fork. `config` has no history.
-RunInputs OpenNewRunInputs(const Config& config, const std::filesystem::path& record_directory);
+// Opens the files of a new fork: all matches of the patterns that it names. `config` has no
+// history.
+RunInputs OpenNewRunInputs(const Config& config, const std::filesystem::path& record_directory,
+                           const KeptFiles& kept_files);
 
 }  // namespace farpipe

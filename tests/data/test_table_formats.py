@@ -12,7 +12,10 @@ MARKERS = [("Delta Lake", "_delta_log/00000000000000000000.json"),
            ("Hudi", ".hoodie/hoodie.properties"),
            ("Iceberg", "metadata/v1.metadata.json"),
            ("Iceberg", "metadata/00002-7f3a-41c9.gz.metadata.json"),
-           ("Paimon", "snapshot/snapshot-1")]
+           ("Paimon", "snapshot/snapshot-1"),
+           ("Spark streaming", "_spark_metadata/0"),
+           ("Databricks", "_committed_4711"),
+           ("Databricks", "_started_4711")]
 
 
 def create_table(directory, marker):

@@ -125,8 +125,9 @@ def test_a_fork_does_not_take_added_files_of_a_setting_that_it_omits(run, monkey
     fork_directory("train", settings={f"data.{name}": data[f"data.{name}"]},
                    arguments=["--dry-run"])
     create_data_setting(run, paths[other_name], seed=4)
-    check_refusal(run_fork("train", settings={f"data.{name}": data[f"data.{name}"]}),
-                  f"data.{other_name} now matches other files")
+    fork_directory("train", settings={f"data.{name}": data[f"data.{name}"]})
+    output = check_success(train(run)).stderr
+    assert output.count("ignoring") == 1 and paths[other_name] in output
     fork_directory("train", settings=data)
 
 

@@ -7,7 +7,8 @@ import tarfile
 import pytest
 import released_tokenizers
 from fork_helpers import ALL_SNAPSHOTS, fork_directory, train_commits
-from launched_run import ENDLESS_RUN, FIXED_STAGES, check_success, run_farpipe, wait_until
+from launched_run import (ENDLESS_RUN, FIXED_STAGES, check_success, create_workers, run_farpipe,
+                          wait_until)
 from tokenizer_corpora import CHAT_TEMPLATE, write_chat_corpus, write_text_corpus
 from worker_cluster import FixedAddressGroup
 
@@ -163,7 +164,10 @@ def test_stale_record_of_release_031_is_replaced(run, chats, is_data_worker_late
         archive.extractall(run.directory)
     east, west = map(group.get_directory, "ab")
     (run.directory / "chats").rename(run.directory / "moved")
-    assert "may lack a chat template" in check_success(run_export(run, west)).stderr
+    result = run_export(run, west)
+    assert result.returncode == 1 and "for another run of the history" in result.stderr
+    assert describe_export(run, west, "--tokenizer",
+                           run.directory / "moved/tokenizer.json") == CHAT_EXPORT
     assert describe_export(run, west, east) == CHAT_EXPORT
     assert describe_export(run, east, "--step", 10) == TEXT_EXPORT
     (run.directory / "moved").rename(run.directory / "chats")
@@ -176,3 +180,37 @@ def test_stale_record_of_release_031_is_replaced(run, chats, is_data_worker_late
     assert describe_export(run, west) == CHAT_EXPORT
     assert describe_export(run, west, "--step", 10) == TEXT_EXPORT
     assert list(west.glob("inputs/files-*"))
+
+
+def test_partial_record_is_not_exported(run, text, chats):
+    run.configure([], {**chats, "training.steps": 5})
+    train_commits(run)
+    directory = run.directory / "train"
+    fork_directory(directory, settings={**text, "training.steps": 7})
+    # The fork starts without the parent's settings.
+    shutil.rmtree(directory / "tokenizer")
+    find_chat_object(directory).unlink()
+    train_commits(run)
+    result = run_export(run, directory)
+    assert result.returncode == 1 and not (run.directory / "model").exists()
+    assert describe_export(run, directory, "--tokenizer",
+                           run.directory / "chats/tokenizer.json") == CHAT_EXPORT
+
+
+def test_fork_into_a_directory_takes_intact_inputs(run, chats):
+    run.configure(create_workers([1, 1, 1]), {**chats, "training.steps": 4})
+    assert run.start_launch().wait() == 0
+    source = run.get_worker_directory("s0a").parent.parent
+    intact_directory = run.get_worker_directory("s0a")
+    expected_files = {path.relative_to(intact_directory): path.read_bytes()
+                      for name in ("inputs", "data_sources")
+                      for path in intact_directory.glob(f"{name}/{'?' * 32}")}
+    assert len(expected_files) == 3
+    for path in expected_files:
+        (source / path).parent.mkdir(exist_ok=True)
+        shutil.copy(intact_directory / path, source / path)
+        flip_bit(source / path)
+    fork_directory(source, settings={"training.steps": 6},
+                   arguments=["--output", run.directory / "copy"])
+    assert {path: (run.directory / "copy" / path).read_bytes()
+            for path in expected_files} == expected_files

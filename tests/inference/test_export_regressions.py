@@ -124,7 +124,7 @@ def test_text_with_the_base_end_token_mixes_with_chats(tmp_path, sources, has_tr
 
 
 def test_metadata_directory_of_a_table_is_skipped(tmp_path, has_trigger):
-    metadata = tmp_path / "table" / ("_checkpoints" if has_trigger else "_spark_metadata")
+    metadata = tmp_path / "table" / ("_checkpoints" if has_trigger else "_temporary")
     metadata.mkdir(parents=True)
     (metadata / "0").write_text('v1\n{"batchWatermarkMs":0}\n')
     (tmp_path / "table/part-00000.json").write_text(
