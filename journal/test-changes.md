@@ -143,90 +143,85 @@ add noise. `test_pytorch_reference.py` is the test of the requirement that gradi
 
 ## Release 0.4.0
 
-### Stored layout
-
-| test | old check | new check | independent review |
-| --- | --- | --- | --- |
-
 ### Forks of `train` and `launch`
 
 | test | old check | new check | independent review |
 | --- | --- | --- | --- |
-| Every test that started `train` or `launch` with `--fork-at` | The start forks, and the same command resumes | `farpipe fork`, and then a start. The assertions on digests and losses are the same. A rollback names the abandoned settings, and an undone one pins its step | |
-| `test_return_to_earlier_data_options_is_not_ignored`, `test_dropping_the_data_option_of_a_fork_does_not_roll_back`, `test_train_resumes_without_the_data_option_of_its_fork`, `test_dropping_one_of_two_data_options_does_not_roll_back`, `test_moved_data_does_not_repeat_an_earlier_fork`, `test_moved_validation_data_does_not_repeat_a_fork_with_inherited_data`, `test_new_fork_options_are_not_taken_for_an_earlier_live_fork`, `test_rollback_with_a_local_validation_path_is_not_ignored`, `test_revert_returns_to_an_earlier_fork_of_the_same_step`, `test_new_worker_with_incomplete_data_does_not_roll_back`, `test_joiner_with_incomplete_data_after_a_live_fork_does_not_roll_back` | One combination of leftover options each does not fork, or is not ignored | `test_no_sequence_of_starts_changes_a_history`: under random files and options, each start has the predicted status, and no history or commit changes. Workers have the same invariant in the simulator | |
-| `test_data_path_in_the_file_does_not_repeat_an_earlier_fork` (F121), `test_rollback_with_the_fork_data_in_the_file_is_not_ignored` (F126, an expected failure) | Opposite answers to one command | `test_a_leftover_option_and_a_rollback_are_different_commands` checks both, by digests | |
-| `test_replaced_worker_forks_to_new_data`, `test_empty_replacement_does_not_ignore_new_data_options`, `test_new_worker_of_stage_0_forks_a_running_cluster` | An empty worker's start forks | `test_an_empty_replacement_forks_to_new_data_at_the_step_of_an_earlier_fork`, with paused workers | |
-| `test_stale_worker_without_a_stage_does_not_fork_alone`, `test_worker_that_missed_a_rollback_forks_to_new_data`, `test_fork_at_forks_a_run_with_a_guest_stage` | The survey at a start | The same schedules with paused workers, in `test_successive_forks.py`. They also check each refusal | |
-| `test_workers_fork_with_or_without_the_option`, `test_a_returning_worker_may_have_the_forks_configuration`, `test_workers_keep_a_live_fork_and_refuse_an_option_that_would_revert_it` | Workers fork at a start, with the digests of `train` | `test_paused_workers_fork_with_the_digests_of_train`, `test_workers_keep_a_live_fork_although_an_option_has_the_earlier_value` | |
-| `test_undone_fork_to_adamw_keeps_an_explicit_precision`, `test_undone_fork_to_adamw_restores_the_precision` | The precision is restored silently | The rollback is refused until it names the precision, and then has the same results | |
-| `test_completes_an_interrupted_switch`, `test_fork_refuses_an_existing_parent_directory_and_deletes_nothing`, `test_fork_of_release_030_resumes_after_a_second_upgrade`, `test_pin_in_a_parent_directory_survives_its_removal` | States of the moved directories, which no longer exist | `test_a_crash_before_any_record_leaves_one_history` kills `fork` before each record. Released directories have their own tests of the migration | |
-| `test_launch_refuses_a_backup_of_an_earlier_fork_over_its_directory`, `test_backup_with_two_abandoned_segments_does_not_yield_the_abandoned_line` | A refusal is enough | The directory must yield the later fork's digests | |
-| `test_the_same_command_continues_with_the_current_arithmetic`, `test_workers_refuse_and_print_the_fork_command` | The start forks an int8 run of 0.2.0 | The start changes nothing, and the command that it prints gives the same commits | |
-| `test_a_divergence_is_reported_without_advice_if_a_file_is_damaged` | The error names the damaged file | The error has the advice, and its command recovers the run | |
-| `test_extends_shortens_and_returns_to_the_parent` | The original command is refused after the forks | It is accepted with a note, and changes no commit | |
+| Every test that started `train` or `launch` with `--fork-at` | The start forks, and the same command resumes | `farpipe fork`, and then a start. The assertions on digests and losses are the same. A rollback names the abandoned settings, and an undone one pins its step | A model's review: as strict in digests and losses. Looser by design: a rollback can be undone only while its abandoned steps are retained or pinned |
+| `test_return_to_earlier_data_options_is_not_ignored`, `test_dropping_the_data_option_of_a_fork_does_not_roll_back`, `test_train_resumes_without_the_data_option_of_its_fork`, `test_dropping_one_of_two_data_options_does_not_roll_back`, `test_moved_data_does_not_repeat_an_earlier_fork`, `test_moved_validation_data_does_not_repeat_a_fork_with_inherited_data`, `test_new_fork_options_are_not_taken_for_an_earlier_live_fork`, `test_rollback_with_a_local_validation_path_is_not_ignored`, `test_revert_returns_to_an_earlier_fork_of_the_same_step`, `test_new_worker_with_incomplete_data_does_not_roll_back`, `test_joiner_with_incomplete_data_after_a_live_fork_does_not_roll_back` | One combination of leftover options each does not fork, or is not ignored | `test_no_sequence_of_starts_changes_a_history`: under random files and options, each start has the predicted status, and no history or commit changes. Workers have the same invariant in the simulator | A model's review: the invariant tests do not vary `data.validation`, give no incomplete data, and never return to an earlier fork. Three tests now do (last table). **Looser:** a start that omits one of a fork's two data settings used to resume, and is now refused |
+| `test_data_path_in_the_file_does_not_repeat_an_earlier_fork` (F121), `test_rollback_with_the_fork_data_in_the_file_is_not_ignored` (F126, an expected failure) | Opposite answers to one command | `test_a_leftover_option_and_a_rollback_are_different_commands` checks both, by digests | A model's review: as strict |
+| `test_replaced_worker_forks_to_new_data`, `test_empty_replacement_does_not_ignore_new_data_options`, `test_new_worker_of_stage_0_forks_a_running_cluster` | An empty worker's start forks | `test_an_empty_replacement_forks_to_new_data_at_the_step_of_an_earlier_fork`, with paused workers | A model's review: as strict |
+| `test_stale_worker_without_a_stage_does_not_fork_alone`, `test_worker_that_missed_a_rollback_forks_to_new_data`, `test_fork_at_forks_a_run_with_a_guest_stage` | The survey at a start | The same schedules with paused workers, in `test_successive_forks.py`. They also check each refusal | A model's review: two timeouts had grown from 30 s to 180 s, and are restored. Now as strict |
+| `test_workers_fork_with_or_without_the_option`, `test_a_returning_worker_may_have_the_forks_configuration`, `test_workers_keep_a_live_fork_and_refuse_an_option_that_would_revert_it` | Workers fork at a start, with the digests of `train` | `test_paused_workers_fork_with_the_digests_of_train`, `test_workers_keep_a_live_fork_although_an_option_has_the_earlier_value` | A model's review: as strict |
+| `test_undone_fork_to_adamw_keeps_an_explicit_precision`, `test_undone_fork_to_adamw_restores_the_precision` | The precision is restored silently | The rollback is refused until it names the precision, and then has the same results | A model's review: as strict |
+| `test_completes_an_interrupted_switch`, `test_fork_refuses_an_existing_parent_directory_and_deletes_nothing`, `test_fork_of_release_030_resumes_after_a_second_upgrade`, `test_pin_in_a_parent_directory_survives_its_removal` | States of the moved directories, which no longer exist | `test_a_crash_before_any_record_leaves_one_history` kills `fork` before each record. Released directories have their own tests of the migration | A model's review: as strict, with `test_a_fork_of_release_030_resumes_after_a_second_upgrade` restored on a released directory |
+| `test_launch_refuses_a_backup_of_an_earlier_fork_over_its_directory`, `test_backup_with_two_abandoned_segments_does_not_yield_the_abandoned_line` | A refusal is enough | The directory must yield the later fork's digests | A model's review: stricter for new directories. The refusal of mixed released ones had lost its tests, which `test_released_mixtures.py` restores |
+| `test_the_same_command_continues_with_the_current_arithmetic`, `test_workers_refuse_and_print_the_fork_command` | The start forks an int8 run of 0.2.0 | The start changes nothing, and the command that it prints gives the same commits | A model's review: as strict |
+| `test_a_divergence_is_reported_without_advice_if_a_file_is_damaged` | The error names the damaged file | The error has the advice, and its command recovers the run | A model's review: as strict |
+| `test_extends_shortens_and_returns_to_the_parent` | The original command is refused after the forks | It is accepted with a note, and changes no commit | A model's review: as strict for the new rule. It now pins the step that it returns to |
 
 ### Starts of workers
 
 | test | old check | new check | independent review |
 | --- | --- | --- | --- |
-| `test_worker_start.py`, `test_fork_survey.py` (now `test_stale_workers.py`), `test_forks_of_changed_machines.py`, `test_replacement_after_extension.py` | Forked by starting with `--fork-at`; every `--join` address from the first start | `farpipe fork` on paused workers or the directory. Until the first commit, `--join` has only started workers. The assertions on fork steps and commits are unchanged | pending |
-| `test_leftover_fork_options_do_not_fork_again`, now `test_the_settings_of_an_earlier_fork_do_not_fork_again`; `test_train_refuses_used_fork_options_after_an_edit`, now `test_train_refuses_an_edit_until_it_is_forked` | Leftover `--fork-at` makes no fork | The option is an error. The leftover `--set` makes no fork. `test_no_sequence_of_starts_changes_the_history` and `RandomStartsTest` check that for any arguments | pending |
-| `test_a_worker_that_missed_a_fork_learns_it_before_it_forks`, `test_empty_worker_does_not_confirm_a_stale_history`, `test_stale_worker_with_a_new_address_does_not_fork_alone`, `test_fork_command_ends_the_wait_for_a_retired_worker`, `test_advice_of_a_waiting_fork_keeps_the_settings_of_the_file` | The starting worker waits for the absent ones, and `fork` ends the wait | `fork` on the paused workers fails and changes nothing, and `--force` forks. The resulting histories are checked as before | pending |
-| `test_stale_worker_does_not_ignore_new_data_options`, `test_a_later_stage_lets_stage_0_compare_the_data_of_a_fork` (now `test_only_stage_0_compares_the_data_of_a_start`) | New data in a start makes a fork | The start is refused, and the history is unchanged | pending |
-| `test_empty_worker_does_not_ignore_new_data_options_if_its_peer_is_running` | Expected failure (F82): an exit or a fork | An exit with status 1, and no fork | pending |
-| `test_rollback_to_the_step_of_an_earlier_fork_is_not_ignored`, `test_options_of_a_replaced_live_fork_are_not_ignored` | The start forks or exits | `fork` forks at that step, or fails without a fork | pending |
-| `test_fork_with_a_hung_disk_starts_a_new_event_log` | `verify` of each `parents/0` | `verify` of each whole directory, which audits every run's events, and of each `runs/0-*` | pending |
-| `test_run_finishes_with_a_damaged_abandoned_pin`, `test_retirement_check_covers_snapshots_and_abandoned_pins`, `test_terminated_worker_refuses_another_run_and_rejoins_its_own` | Named `pinned/0` and `identity.json` | Name the run's directory, `--run 0` and `record.json`. The second rollback gives the learning rate that it keeps | pending |
-| `test_a_fork_asks_running_workers_that_it_does_not_join` | A start with `--fork-at` through one address | `fork` through that worker | pending |
-| `test_workers_without_a_stage_refuse_the_data_of_another_tokenizer` | A start with `--fork-at` and a live fork are refused | A fork of a paused worker and a live fork are refused | pending |
+| `test_worker_start.py`, `test_fork_survey.py` (now `test_stale_workers.py`), `test_forks_of_changed_machines.py`, `test_replacement_after_extension.py` | Forked by starting with `--fork-at`; every `--join` address from the first start | `farpipe fork` on paused workers or the directory. Until the first commit, `--join` has only started workers. The assertions on fork steps and commits are unchanged | A model's review: as strict |
+| `test_leftover_fork_options_do_not_fork_again`, now `test_the_settings_of_an_earlier_fork_do_not_fork_again`; `test_train_refuses_used_fork_options_after_an_edit`, now `test_train_refuses_an_edit_until_it_is_forked` | Leftover `--fork-at` makes no fork | The option is an error. The leftover `--set` makes no fork. `test_no_sequence_of_starts_changes_the_history` and `RandomStartsTest` check that for any arguments | A model's review: as strict |
+| `test_a_worker_that_missed_a_fork_learns_it_before_it_forks`, `test_empty_worker_does_not_confirm_a_stale_history`, `test_stale_worker_with_a_new_address_does_not_fork_alone`, `test_fork_command_ends_the_wait_for_a_retired_worker`, `test_advice_of_a_waiting_fork_keeps_the_settings_of_the_file` | The starting worker waits for the absent ones, and `fork` ends the wait | `fork` on the paused workers fails and changes nothing, and `--force` forks. The resulting histories are checked as before | A model's review: one refusal accepted any nonzero status, and now needs 1. As strict |
+| `test_stale_worker_does_not_ignore_new_data_options`, `test_a_later_stage_lets_stage_0_compare_the_data_of_a_fork` (now `test_only_stage_0_compares_the_data_of_a_start`) | New data in a start makes a fork | The start is refused, and the history is unchanged | A model's review: as strict |
+| `test_empty_worker_does_not_ignore_new_data_options_if_its_peer_is_running` | Expected failure (F82): an exit or a fork | An exit with status 1, and no fork | A model's review: stricter |
+| `test_rollback_to_the_step_of_an_earlier_fork_is_not_ignored`, `test_options_of_a_replaced_live_fork_are_not_ignored` | The start forks or exits | `fork` forks at that step, or fails without a fork | A model's review: as strict: a refusal passed before, too |
+| `test_fork_with_a_hung_disk_starts_a_new_event_log` | `verify` of each `parents/0` | `verify` of each whole directory, which audits every run's events, and of each `runs/0-*` | A model's review: the first port had lost the parent's events, which `verify` no longer read. Both are fixed. As strict |
+| `test_run_finishes_with_a_damaged_abandoned_pin`, `test_retirement_check_covers_snapshots_and_abandoned_pins`, `test_terminated_worker_refuses_another_run_and_rejoins_its_own` | Named `pinned/0` and `identity.json` | Name the run's directory, `--run 0` and `record.json`. The second rollback gives the learning rate that it keeps | A model's review: the third test had left the record's backup intact, and now damages both. As strict |
+| `test_a_fork_asks_running_workers_that_it_does_not_join` | A start with `--fork-at` through one address | `fork` through that worker | A model's review: as strict |
+| `test_workers_without_a_stage_refuse_the_data_of_another_tokenizer` | A start with `--fork-at` and a live fork are refused | A fork of a paused worker and a live fork are refused | A model's review: as strict |
 
 ### Records of data and tokenizers
 
 | test | old check | new check | independent review |
 | --- | --- | --- | --- |
-| `test_errors_name_what_is_available` | `generate` on `state/` of `train` lacks the tokenizer | It now finds the one beside `state/`, so the test uses a copy of `state/` elsewhere. Same assertion | |
-| `test_template_outlasts_every_machine` | Exit status 0 | The test kills the only holders of the first snapshots, for which the status is now 5. It accepts both, and requires the last line to name both sites. Same exports | |
-| `test_damaged_tokenizer_copy_is_repaired` | Damages `tokenizer/record`, or removes it to imitate 0.3.0 | Damages the object in `inputs/`, or removes `inputs/`. Same assertions | |
-| `test_fork_adopts_an_added_token_of_the_recorded_settings`, `test_run_never_takes_another_tokenizer`, `test_evaluate_refuses_replaced_validation_data`, `test_record_that_starts_after_a_fork_loses_no_chat_template`, `test_workers_without_a_stage_refuse_the_data_of_another_tokenizer` | Remove `tokenizer/`, its `record` or `data_sources/` to imitate an earlier release or a missing record | Remove `inputs/` too. Same assertions | |
+| `test_errors_name_what_is_available` | `generate` on `state/` of `train` lacks the tokenizer | It now finds the one beside `state/`, so the test uses a copy of `state/` elsewhere. Same assertion | A model's review: as strict |
+| `test_template_outlasts_every_machine` | Exit status 0 | The test kills the only holders of the first snapshots, for which the status is now 5. It accepts both, and requires the last line to name both sites. Same exports | A model's review: the test is new in this release, so no released check is looser |
+| `test_damaged_tokenizer_copy_is_repaired` | Damages `tokenizer/record`, or removes it to imitate 0.3.0 | Damages the object in `inputs/`, or removes `inputs/`. Same assertions | A model's review: as strict |
+| `test_fork_adopts_an_added_token_of_the_recorded_settings`, `test_run_never_takes_another_tokenizer`, `test_evaluate_refuses_replaced_validation_data`, `test_record_that_starts_after_a_fork_loses_no_chat_template`, `test_workers_without_a_stage_refuse_the_data_of_another_tokenizer` | Remove `tokenizer/`, its `record` or `data_sources/` to imitate an earlier release or a missing record | Remove `inputs/` too. Same assertions | A model's review: as strict |
 
 ### Pins and retention
 
 | test | old check | new check | independent review |
 | --- | --- | --- | --- |
-| `test_every_worker_logs_the_commit_of_a_stop` | Skipped by default and expected to fail; delays and a sleep made the race, and it returned early if the fork won | Always runs. Barriers hold the fork's check and one append, the fork must be refused, and the log must reach the stop's step. `runtime.disk_timeout_ms` is raised so that the held append does not count as a hung disk | |
-| `test_a_worker_pins_a_step_that_only_others_store` | The output of the change has "no checkpoint here, pinned" | The directory's listing has that line; the change prints all stages and no warning | |
-| `test_snapshot_that_expired_before_a_rollback_is_refused` | Forked by starting with `--fork-at` | Forks paused workers; the same assertion | |
-| `test_undoing_a_short_rollback_pins_nothing` | Undid a finished rollback | Pins the step during that rollback, and removes the pin before undoing it; the same assertion | |
-| `Cluster::PinStep` of the simulator | Wrote the pin's file, and the node reloaded it | Follows a `PinQuery`: the node gets the pin, and a disk job stores it. The states that exist after that job must never be deleted | |
+| `test_every_worker_logs_the_commit_of_a_stop` | Skipped by default and expected to fail; delays and a sleep made the race, and it returned early if the fork won | Always runs. Barriers hold the fork's check and one append, the fork must be refused, and the log must reach the stop's step. `runtime.disk_timeout_ms` is raised so that the held append does not count as a hung disk | A model's review: stricter. The delayed worker has moved from stage 1 to stage 0 |
+| `test_a_worker_pins_a_step_that_only_others_store` | The output of the change has "no checkpoint here, pinned" | The directory's listing has that line; the change prints all stages and no warning | A model's review: as strict |
+| `test_snapshot_that_expired_before_a_rollback_is_refused` | Forked by starting with `--fork-at` | Forks paused workers; the same assertion | A model's review: as strict |
+| `test_undoing_a_short_rollback_pins_nothing` | Undid a finished rollback | Pins the step during that rollback, and removes the pin before undoing it; the same assertion | A model's review: it removed all pins, which would have hidden a wrong one, and now removes only its own. As strict |
+| `Cluster::PinStep` of the simulator | Wrote the pin's file, and the node reloaded it | Follows a `PinQuery`: the node gets the pin, and a disk job stores it. The states that exist after that job must never be deleted | A model's review: as strict: it checks from the moment at which a worker confirms |
 
 ### Durability
 
 | test | old check | new check | independent review |
 | --- | --- | --- | --- |
-| `VerifierTest.AnUnusedGradientOfAWorkerThatEndedIsANote`, now `AnUnusedGradientIsANoteUnlessTheLogsImplicateTheUsedOne` | An unused result of a worker that continues is a violation | It is a note, as `test_verify_accepts_an_unused_gradient_of_a_worker_that_continues` requires (H14). **This is weaker:** the two tests contradicted each other. New: it is a violation if a second worker has the unused result | pending |
-| `test_damaged_files.py`, `test_old_commit_records.py` | `damage_record` | `lose_record` also removes `commits.backup`, so that the same paths run. The assertions are unchanged | pending |
-| `test_verify_accepts_a_pending_log_append` | Waited for 3 more lines, or 4 s | Waits for the 3 lines | pending |
-| `test_finished_workers_report_and_then_mirror_a_new_pin`, `test_marker_of_release_030_names_no_site`, `test_emptied_site_does_not_accept_a_finished_marker_after_a_restart` | A worker whose last line warns against releasing a site exits with 0 | It exits with 5 (M203). The checks of that line are unchanged | pending |
-| The simulator's `SafetyChecker`, and `RandomMirrorTest` | Any disk with the state is a copy. A named step is exempt | Only a disk whose log is near that step is one (M202). The exemption also needs status 5 | pending |
-| `StoreTest.CutsTheLogAtDamageAndContinuesIt`, `DamagedLogTest`, `lose_record` | The log has no copy | They remove `commit_copies/` first (M206). The assertions are unchanged | pending |
-| `StoreFaultTest`, `StoreTest.ALongLogIsReadAndAppendedOneSegmentAtATime` | Exact counts of files and paths | The same counts without the copies. An append touches exactly 3 paths of those | pending |
+| `VerifierTest.AnUnusedGradientOfAWorkerThatEndedIsANote`, now `AnUnusedGradientIsANoteUnlessTheLogsImplicateTheUsedOne` | An unused result of a worker that continues is a violation | It is a note, as `test_verify_accepts_an_unused_gradient_of_a_worker_that_continues` requires (H14). **This is weaker:** the two tests contradicted each other. New: it is a violation if a second worker has the unused result | A model's review: **looser,** as H14 requires. If the used result is the wrong one, and only one other worker contradicts it, `verify` now exits with 0. The simulator keeps the strict rule |
+| `test_damaged_files.py`, `test_old_commit_records.py` | `damage_record` | `lose_record` also removes `commits.backup`, so that the same paths run. The assertions are unchanged | A model's review: as strict. Six other tests had kept the copies (last table) |
+| `test_verify_accepts_a_pending_log_append` | Waited for 3 more lines, or 4 s | Waits for the 3 lines | A model's review: stricter |
+| `test_finished_workers_report_and_then_mirror_a_new_pin`, `test_marker_of_release_030_names_no_site`, `test_emptied_site_does_not_accept_a_finished_marker_after_a_restart` | A worker whose last line warns against releasing a site exits with 0 | It exits with 5 (M203). The checks of that line are unchanged | A model's review: as strict |
+| The simulator's `SafetyChecker`, and `RandomMirrorTest` | Any disk with the state is a copy. A named step is exempt | Only a disk whose log is near that step is one (M202). The exemption also needs status 5 | A model's review: stricter |
+| `StoreTest.CutsTheLogAtDamageAndContinuesIt`, `DamagedLogTest`, `lose_record` | The log has no copy | They remove `commit_copies/` first (M206). The assertions are unchanged | A model's review: as strict |
+| `StoreFaultTest`, `StoreTest.ALongLogIsReadAndAppendedOneSegmentAtATime` | Exact counts of files and paths | The same counts without the copies. An append touches exactly 3 paths of those | A model's review: as strict for the log. `StoreFaultTest` does not count leftover copies |
 
 ### Imports, exports and plans
 
 | test | old check | new check | independent review |
 | --- | --- | --- | --- |
-| `test_parquet_directory_is_read_without_its_metadata` | A `_delta_log` directory is skipped | `_temporary` is skipped instead. `test_table_is_refused_under_every_name` requires the refusal of a Delta table (T203) | |
-| `test_settings_follow_the_checkpoint` | After training without the start token, `tokenizer_config.json` keeps its bytes | It has the same values, and `add_bos_token = false`, without which llama.cpp adds that token (T205) | |
-| `test_settings_that_discard_trained_tensors_are_refused`, case `export/model.safetensors` | Weights without `codec_states.safetensors` are refused, since their projectors would be discarded | They are used: `test_unchanged_export_keeps_its_loss` requires the loss within 0.5%, and `test_changed_projector_is_used_without_codec_states` the same subspace | |
+| `test_parquet_directory_is_read_without_its_metadata` | A `_delta_log` directory is skipped | `_temporary` is skipped instead. `test_table_is_refused_under_every_name` requires the refusal of a Delta table (T203) | A model's review: as strict |
+| `test_settings_follow_the_checkpoint` | After training without the start token, `tokenizer_config.json` keeps its bytes | It has the same values, and `add_bos_token = false`, without which llama.cpp adds that token (T205) | A model's review: as strict in values; the file's formatting is no longer compared |
+| `test_settings_that_discard_trained_tensors_are_refused`, case `export/model.safetensors` | Weights without `codec_states.safetensors` are refused, since their projectors would be discarded | They are used: `test_unchanged_export_keeps_its_loss` requires the loss within 0.5%, and `test_changed_projector_is_used_without_codec_states` the same subspace | A model's review: as strict |
 
 ### Compression
 
 | test | old check | new check | independent review |
 | --- | --- | --- | --- |
-| `test_standard_model_meets_its_ratio_with_validation_messages` | The ratio is at least 6.2, and is expected to miss 8 | It is at least 8 | |
-| `test_fork_keeps_the_rank_if_the_given_bits_meet_the_ratio` | A fork to `bits = 6` lowers the rank | `test_fork_is_refused_until_it_names_the_lower_rank`: that fork is refused, and lowers the rank once it names it | |
-| `test_doubling_the_ratio_keeps_the_loss_within_one_percent` | The fork lowers rank 64 to 56 without naming it, on Python's standard library; either outcome passes | It names rank 56, on a generated corpus. The limit is the same, and the expected failure is strict | |
-| `QuantizerTest`, the `transform` rows | The error budgets of the default code | The same budgets with `unit_slope = false`, as stored runs have it. Three new rows have it on: it raises the squared error by design | |
+| `test_standard_model_meets_its_ratio_with_validation_messages` | The ratio is at least 6.2, and is expected to miss 8 | It is at least 8 | A model's review: stricter |
+| `test_fork_keeps_the_rank_if_the_given_bits_meet_the_ratio` | A fork to `bits = 6` lowers the rank | `test_fork_is_refused_until_it_names_the_lower_rank`: that fork is refused, and lowers the rank once it names it | A model's review: as strict |
+| `test_doubling_the_ratio_keeps_the_loss_within_one_percent` | The fork lowers rank 64 to 56 without naming it, on Python's standard library; either outcome passes | It names rank 56, on a generated corpus. The limit is the same, and the expected failure is strict | A model's review: another workload, with the same limit. The test still shows the bug |
+| `QuantizerTest`, the `transform` rows | The error budgets of the default code | The same budgets with `unit_slope = false`, as stored runs have it. Three new rows have it on: it raises the squared error by design | A model's review: as strict for stored runs and subspaces. **Looser** for a new standard model: 0.22 for 0.2 at 1 bit, 0.063 for 0.055 at 2 bits, and no row at 4 bits |
 
 ### Per-run directories
 
@@ -234,35 +229,58 @@ Tests that only have new paths, or `farpipe fork` in place of `--fork-at`, are n
 
 | test | old check | new check | independent review |
 | --- | --- | --- | --- |
-| `test_backup_of_an_earlier_fork_is_refused_unchanged`, `test_a_backup_over_a_forked_worker_ends_only_that_worker`, `test_train_refuses_a_backup_over_its_fork`, `test_backup_of_an_abandoned_fork_is_refused_without_its_parents`, `test_backup_updated_after_a_rollback_does_not_yield_the_abandoned_line` | A mixed directory is refused unchanged | It yields the newest run's digests. Refusal is required of conflicting records, of a missing one, and of a mixed directory of 0.3.1 | |
-| `test_a_fork_resumes_with_both_records_of_its_history_damaged` | An expected failure | `test_a_fork_resumes_with_every_copy_of_a_record_damaged` requires the same commits and records | |
-| `test_a_newer_format_is_refused_unchanged`, `StoreTest.RefusesANewerFormatWithTheDiskUnchanged` | Version 2 of `metadata` and of `forks.json` | Version 3 of `metadata`. `RunDirectoryTest` has that of a record | |
-| `test_fork_is_refused_if_parents_is_on_another_mount` | The refusal | Removed: a fork moves no file | |
-| `test_interrupted_rollback_does_not_depend_on_parents`, `test_an_interrupted_undo_of_a_rollback_keeps_the_pins` | Kills during a switch, and removes `parents/` | Kills at four writes of the fork and of its first start. The pins' digests are checked as before, and the first also compares the commits and the curve | |
-| The removal of `parents/` in `test_fork_history.py` and `test_released_rollbacks.py` | The run needs nothing in it | Dropped: `runs/` must not be removed, and retention frees the space | |
-| `test_a_quarantined_checkpoint_does_not_displace_an_intact_copy` | A deleted file returns from `parents/` | There is no second link. The intact copy survives two more forks | |
-| `test_verify_reads_abandoned_pins` | Damages the last record of `pinned/0`, and expects its file's name | Damages the pinned step's record in run 0's log, and expects its directory's name | |
-| `test_pin_refuses_changes_below_a_linked_parents_directory`, `..._in_the_store_of_an_earlier_run` | `parents/0`, `pinned/0` and links | One test, with a run's directory and links | |
-| `StoreTest.FreeSpaceExcludesCheckpointsThatAParentLinks`, `...ThatAForkWillLink` | Linked checkpoints free no space | There are no links. Abandoned checkpoints do not count as free | |
-| `ForkTest.ASwitchCompletesAlthoughBothRecordsOfTheEarlierForksAreDamaged` | The store's files go to `lost/` | The record is repaired, and nothing goes to `lost/` | |
-| The simulator's disk check | Skipped during a switch | Never skipped while the records are intact | |
+| `test_backup_of_an_earlier_fork_is_refused_unchanged`, `test_a_backup_over_a_forked_worker_ends_only_that_worker`, `test_train_refuses_a_backup_over_its_fork`, `test_backup_of_an_abandoned_fork_is_refused_without_its_parents`, `test_backup_updated_after_a_rollback_does_not_yield_the_abandoned_line` | A mixed directory is refused unchanged | It yields the newest run's digests. Refusal is required of conflicting records, of a missing one, and of a mixed directory of 0.3.1 | A model's review: stricter for new directories. Three kinds of mixed released directories had lost their tests, which `test_released_mixtures.py` restores |
+| `test_a_fork_resumes_with_both_records_of_its_history_damaged` | An expected failure | `test_a_fork_resumes_with_every_copy_of_a_record_damaged` requires the same commits and records | A model's review: stricter |
+| `test_a_newer_format_is_refused_unchanged`, `StoreTest.RefusesANewerFormatWithTheDiskUnchanged` | Version 2 of `metadata` and of `forks.json` | Version 3 of `metadata`. `RunDirectoryTest` has that of a record | A model's review: as strict |
+| `test_fork_is_refused_if_parents_is_on_another_mount` | The refusal | Removed: a fork moves no file | A model's review: no gap, since the operation is gone |
+| `test_interrupted_rollback_does_not_depend_on_parents`, `test_an_interrupted_undo_of_a_rollback_keeps_the_pins` | Kills during a switch, and removes `parents/` | Kills at four writes of the fork and of its first start. The pins' digests are checked as before, and the first also compares the commits and the curve | A model's review: the second test accepted leftover abandoned steps, and again requires none. As strict |
+| The removal of `parents/` in `test_fork_history.py` and `test_released_rollbacks.py` | The run needs nothing in it | Dropped: `runs/` must not be removed, and retention frees the space | A model's review: no gap. That no abandoned step remains after an undone rollback is checked again |
+| `test_a_quarantined_checkpoint_does_not_displace_an_intact_copy` | A deleted file returns from `parents/` | There is no second link. The intact copy survives two more forks | A model's review: no gap, since the second link is gone |
+| `test_verify_reads_abandoned_pins` | Damages the last record of `pinned/0`, and expects its file's name | Damages the pinned step's record in run 0's log, and expects its directory's name | A model's review: it requires the file's name again. **Looser:** in an abandoned run's log, `verify` reports only damage that costs a pinned step's record |
+| `test_pin_refuses_changes_below_a_linked_parents_directory`, `..._in_the_store_of_an_earlier_run` | `parents/0`, `pinned/0` and links | One test, with a run's directory and links | A model's review: as strict |
+| `StoreTest.FreeSpaceExcludesCheckpointsThatAParentLinks`, `...ThatAForkWillLink` | Linked checkpoints free no space | There are no links. Abandoned checkpoints do not count as free | A model's review: as strict |
+| `ForkTest.ASwitchCompletesAlthoughBothRecordsOfTheEarlierForksAreDamaged` | The store's files go to `lost/` | The record is repaired, and nothing goes to `lost/` | A model's review: stricter |
+| The simulator's disk check | Skipped during a switch | Never skipped while the records are intact | A model's review: stricter |
 
 ### CI and load scripts
 
 | test | old check | new check | independent review |
 | --- | --- | --- | --- |
-| `test_run_cannot_outpace_the_fault_schedule_of_a_starved_launcher` | The launcher is suspended for 2 s | Until the worker blocks on its report or exits. The assertions are the same | |
-| `wait_until`, `LaunchedRun.wait_for_step` | A wait ends at its timeout | It also fails, with the log, once a process has crashed, a required one has exited or none is left | |
-| `history_load.py` | Restarts stopped workers with `--fork-at`, removes `parents/`, exports `parents/N`, and damages `forks.json` and `identity.json` | Forks them with `--paused`, copies an old backup over a directory, exports with `--run`, and damages `record.json` and `inputs/`. Starts repeat earlier forks' options, and pins also go by address | |
-| `history_checker.py` | Every worker ends with status 0. A crash during a switch is not checked | Status 5 too, if the last line names only steps whose last copy a disk fault destroyed. Every crash is checked. The phase `paused` is valid only during a paused fork | |
-| `history_reference.py` | A fork has the settings of all earlier requests | Those of its origin and its own request, and without `--fork-at` those of a fork that has no commit. It is queried every 800 steps, since seed 7005 outlasted its retention | |
-| The tests of A114 and L7 | Accept either outcome | Must fail while the bug is open | |
-| `make test-tsan` | Runs the simulator's scenarios and the planner's agreement tests, which have one thread | Runs only `seed_test.cc` of them, which has several. `make test` and `make test-asan` run the same tests as before | |
+| `test_run_cannot_outpace_the_fault_schedule_of_a_starved_launcher` | The launcher is suspended for 2 s | Until the worker blocks on its report or exits. The assertions are the same | A model's review: as strict |
+| `wait_until`, `LaunchedRun.wait_for_step` | A wait ends at its timeout | It also fails, with the log, once a process has crashed, a required one has exited or none is left | A model's review: stricter |
+| `history_load.py` | Restarts stopped workers with `--fork-at`, removes `parents/`, exports `parents/N`, and damages `forks.json` and `identity.json` | Forks them with `--paused`, copies an old backup over a directory, exports with `--run`, and damages `record.json` and `inputs/`. Starts repeat earlier forks' options, and pins also go by address | A model's review: as strict. A seed now gives another schedule than in 0.3.1 |
+| `history_checker.py` | Every worker ends with status 0. A crash during a switch is not checked | Status 5 too, if the last line names only steps whose last copy a disk fault destroyed. Every crash is checked. The phase `paused` is valid only during a paused fork | A model's review: as strict: status 5 is accepted only where 0 would hide a destroyed step. A refused fork of paused workers now also counts as a disturbance |
+| `history_reference.py` | A fork has the settings of all earlier requests | Those of its origin and its own request, and without `--fork-at` those of a fork that has no commit. It is queried every 800 steps, since seed 7005 outlasted its retention | A model's review: as strict |
+| The tests of A114 and L7 | Accept either outcome | Must fail while the bug is open | A model's review: stricter |
+| `make test-tsan` | Runs the simulator's scenarios and the planner's agreement tests, which have one thread | Runs only `seed_test.cc` of them, which has several. `make test` and `make test-asan` run the same tests as before | A model's review: fewer tests, but no gap: the omitted ones start no second thread |
 
 ### Token files and tokenizers
 
 | test | old check | new check | independent review |
 | --- | --- | --- | --- |
-| `test_metadata_directory_of_a_table_is_skipped` | Its control skips `_spark_metadata` | It skips `_temporary`. `test_table_is_refused_under_every_name` expects the refusal of `_spark_metadata` | |
-| `test_stale_record_of_release_031_is_replaced` | The export from a stale record succeeds with a warning | It fails, and has the right template with `--tokenizer` | |
-| `test_a_fork_does_not_take_added_files_of_a_setting_that_it_omits` | The fork is refused | It succeeds, and its start ignores exactly the omitted setting's file | |
+| `test_metadata_directory_of_a_table_is_skipped` | Its control skips `_spark_metadata` | It skips `_temporary`. `test_table_is_refused_under_every_name` expects the refusal of `_spark_metadata` | A model's review: as strict |
+| `test_stale_record_of_release_031_is_replaced` | The export from a stale record succeeds with a warning | It fails, and has the right template with `--tokenizer` | A model's review: stricter; the test is new in this release |
+| `test_a_fork_does_not_take_added_files_of_a_setting_that_it_omits` | The fork is refused | It succeeds, and its start ignores exactly the omitted setting's file | A model's review: as strict; the test is new in this release |
+
+### Found by the review
+
+A model that wrote none of the changes above read every difference of an existing test from 0.3.1 (f7e285b). It ran the tests that it restored,
+but neither the whole suite nor the planted bugs. These changes had no row. No second reviewer has checked the restored tests.
+
+| test | old check | new check | independent review |
+| --- | --- | --- | --- |
+| `test_fork_counts_a_worker_that_switches_through_a_peer`, unchanged | A write error of `b1/fork*` makes that worker fail the request | No file has that name, so nothing failed | Restored: the rule names the record, and the test requires that it is absent |
+| `test_fork_during_a_stop_changes_nothing`, unchanged | No `forks*` file exists | Always true | Restored: `runs/` has one entry |
+| `test_launch_resumes_from_a_commit_of_removed_workers` | Removes the `finished` markers | Its pattern matched no file | Restored |
+| `test_a_fork_prefers_a_pinned_step_to_that_of_a_later_abandoned_run` | An unpinned run has the same steps | Retention had deleted them, so there was no choice | Restored: the last rollback is not started, and the test requires those steps |
+| `test_a_fork_without_changes_has_the_losses_of_the_unbroken_run` | `verify` of the parent, and its checkpoints after the fork has finished | The parent's checkpoints before the fork starts | A model's review: the lost `verify` is restored. **Looser,** by design: a finished fork deletes abandoned checkpoints |
+| `test_a_lost_record_is_rebuilt_from_the_checkpoints_of_several_workers`, `test_train_resumes_with_an_unreadable_file`, `test_a_fork_resumes_with_a_log_that_is_cut_before_its_origin`, `test_export_refuses_a_step_older_than_the_commit_log`, and the two of `test_stored_data.py` | Recovery from a damaged or missing log | The log's new copies could repair it first | Restored: they remove the copies, as does the test of removed workers |
+| `test_train_restores_records_from_before_its_fork`, new in this release | The fork takes `training.steps` from the file | It names the same value | A model's review: as strict |
+| The tests of incomplete data, of moved or omitted validation data, and of `--revert` to an earlier fork | See the second row of "Forks of `train` and `launch`" | No invariant test had these cases | Restored as `test_joiner_with_incomplete_data_does_not_roll_back`, `test_moved_or_omitted_validation_data_does_not_repeat_a_fork` and `test_workers_return_to_an_earlier_fork_of_the_same_step` |
+| `verify`, a `commits.jsonl` that is ahead of the logs or describes an earlier run | A violation | A note. A step that no log has is still a violation if all workers are given | A model's review: **looser,** as M123 and the new layout require |
+| `test_fork_at_a_pin_after_a_repeated_fork_loads_the_pin` | Pins a fixed step, which could expire first | Pins the newest snapshot, and retries if that has expired | A model's review: as strict about the fork. Only the set-up retries, and `test_pin_command.py` checks refusals |
+| `test_readers_see_a_rollback_that_is_only_pending`, now `..._only_recorded`; the three tests of a switch in `test_run_switch.py` | Copy or delay the files of a switch | Copy or delay the record and the reports | A model's review: as strict |
+| `test_empty_worker_that_met_a_stale_worker_counts_in_the_survey`, now `..._follows_the_next_fork` | One worker forks | All three have the fork | A model's review: stricter |
+| `test_an_abandoned_pin_keeps_a_record_that_is_unreadable_during_the_switch` | The read error lasts for the start that forks | For the first start after the fork | A model's review: as strict |
+| `test_an_extension_keeps_what_earlier_forks_changed`, `test_a_dry_run_changes_nothing`, `test_a_dry_run_refuses_what_the_command_refuses`, `test_refuses_a_fork_and_changes_nothing` | The messages of a start with `--fork-at` | Those of `fork`; the same unchanged files | A model's review: as strict |
+| `plant_bugs.py`, "an exit before the final step is mirrored" | Sets the outcome | Returns it | A model's review: the same bug. Every pattern matches its source once |
