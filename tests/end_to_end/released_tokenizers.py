@@ -13,7 +13,7 @@ from released_runs import FIXTURE_DIRECTORY
 from tokenizer_corpora import write_chat_corpus, write_text_corpus
 from worker_cluster import FixedAddressGroup
 
-ARCHIVE_PATH = FIXTURE_DIRECTORY / "tokenizers-0.3.1.tar.xz"
+ARCHIVE_PATH = FIXTURE_DIRECTORY / "tokenizers" / "workers-0.3.1.tar.xz"
 SETTINGS = {**ENDLESS_RUN, **FIXED_STAGES, "model.hidden_size": 8, "model.intermediate_size": 8,
             "model.num_attention_heads": 1, "compression.rank": 4, "checkpoint.keep_last": 1,
             "checkpoint.snapshot_every": 10, "checkpoint.keep_snapshots": 1000}

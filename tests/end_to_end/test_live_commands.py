@@ -133,7 +133,7 @@ def test_commands_on_a_copy_do_not_reach_the_original(run):
     group = start_two_sites(run)
     copy = run.directory / "copy"
     shutil.copytree(group.get_directory("a"), copy,
-                    ignore=shutil.ignore_patterns("checkpoints", "*.tmp", "*.partial"))
+                    ignore=shutil.ignore_patterns("checkpoints", "*.copy", "*.tmp", "*.partial"))
     for arguments in [["fork", copy, NEW_RATE_OPTION], ["stop", copy]]:
         result = run_farpipe(*arguments, *group.secret_option)
         assert result.returncode == 1 and "is not the worker of" in result.stderr
