@@ -58,3 +58,6 @@ otherwise the export fails. Refusing such a fork would stop machines that have a
 
 Equal tokens have one digest, so workers never open a fork's new paths. `fork` therefore compares the templates itself. It refuses a different one,
 as it does for other tokens, and records a missing one in a stopped run. A client cannot upload one to running workers, so it says that it is not taken.
+
+The test of that refusal found T217: a lone worker finished its two steps within the 2 s that it waits for a peer, and recorded nothing. A worker that
+knows an agreed step is not new, so it no longer waits.

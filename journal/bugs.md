@@ -293,6 +293,7 @@ Each fixed or attempted bug has a file `bug-ID-*.md`, which also names the limit
 |T214|fixed|P94|After a fork to shards of chats without their tokenizer files, the export has no chat template and the wrong end token|
 |T215|fixed|P94|A fork to equal tokens with another chat template keeps the old one without a word|
 |T216|fixed|P78|`prepare` reads the removed or uncommitted parts of Databricks and Spark streaming output|
+|T217|fixed|P94|A lone worker with `--join` that finishes within 2 s records neither its tokenizer nor its token files|
 |T208|fixed|P94|A subspace export has no base class, and cannot be resized|
 |S200|fixed|P120|`plan` leaves stages with one replica although machines exist, and does not say so|
 |S201|fixed|P120|`plan --output` writes defaults that it did not decide, such as no validation|

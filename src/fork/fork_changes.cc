@@ -276,8 +276,9 @@ class ChangeSelector {
     const auto has_data = [&](const RunRecord& run) { return HasData(run, changes_.data.digest); };
     if (std::ranges::none_of(history_, has_data)) return;
     const fs::path& directory = request_.record_directory;
+    const bool is_running = directory.empty() || !request_.inputs.references.empty();
     std::optional<TokenizerFile> recorded =
-        FindRunTokenizer(directory.empty() ? request_.inputs : ReadTokenizerRecord(directory),
+        FindRunTokenizer(is_running ? request_.inputs : ReadTokenizerRecord(directory),
                          ComputeLineageKey(ParseDefinition(base.definition)))
             .tokenizer.file;
     if (recorded && !ReadChatTemplates(*recorded).empty()) {
@@ -286,7 +287,7 @@ class ChangeSelector {
       // An earlier release may have accepted the data of CONFIG.
       if (!IsOverridden("data.train")) return;
       if (file->ParsesSpecialTokens()) CheckSameChatTemplate(*recorded, *file);
-    } else if (!directory.empty()) {
+    } else if (!is_running) {
       changes_.adds_chat_template = true;
       return;
     } else if (!recorded) {

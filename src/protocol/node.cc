@@ -298,7 +298,7 @@ void Node::Implementation::Reconcile() {
   metadata.SaveChanges();
   pins.ReplicatePins();
   abandoned_runs.DeleteExpiredFiles(status.roster());
-  shared_files.ReplicateFiles();
+  shared_files.ReplicateFiles(ledger.GetAgreedStep());
   needs_reconcile |= context.hosted_stages != previous_stages;
   overlay.PublishGossip(ledger.GetAgreedStep(), invalidations.List(), invalidations.suspicions(),
                         finish.GetEndRecord(), sites.ListAbsentSites());

@@ -123,13 +123,15 @@ void FileReplicator::ContinueCopy(StateFetcher& fetcher) {
 }
 
 // The settings beside a new worker's token files must not compete with the recorded ones.
-std::shared_ptr<const Dataset> FileReplicator::FindDatasetToRecord() const {
+std::shared_ptr<const Dataset> FileReplicator::FindDatasetToRecord(Step agreed_step) const {
   const bool has_ready_peer =
       std::ranges::any_of(overlay_.membership().ListReachable(), [&](const WorkerInfo* worker) {
         return worker->ready && worker->name != context_.GetName();
       });
+  // A worker that commits alone may finish its run before the timeout.
   const bool is_due =
-      recorded_dataset_ || has_ready_peer || context_.options.join_addresses.empty() ||
+      recorded_dataset_ || agreed_step > Step(0) || has_ready_peer ||
+      context_.options.join_addresses.empty() ||
       context_.now >= context_.start_time.value_or(context_.now) + kPeerInputTimeout;
   return is_due ? context_.options.dataset : nullptr;
 }
@@ -222,7 +224,7 @@ void FileReplicator::SelectCopy() {
       [this](const std::string& error) { disk_.ReportWriteError(error); });
 }
 
-void FileReplicator::ReplicateFiles() {
+void FileReplicator::ReplicateFiles(Step agreed_step) {
   if (!files_ || !disk_.IsOpen()) return;
   const Membership& membership = overlay_.membership();
   const bool has_changed =
@@ -232,7 +234,7 @@ void FileReplicator::ReplicateFiles() {
     if (std::exchange(peer_inputs_, inputs) != inputs) RequestRefresh();
   }
   if (recorded_dataset_ != context_.options.dataset) {
-    const auto dataset = FindDatasetToRecord();
+    const auto dataset = FindDatasetToRecord(agreed_step);
     if (std::exchange(recorded_dataset_, dataset) != dataset) RequestRefresh();
   }
   if (!is_listing_ && context_.now >= next_refresh_time_) RefreshList();

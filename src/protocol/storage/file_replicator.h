@@ -17,7 +17,7 @@ class FileReplicator {
   // Whether it is known which files the disk has, or that it has failed.
   bool IsReady() const { return !files_ || list_ || !disk_.GetError().empty(); }
   // Lists and verifies the disk's files, and selects the next one to fetch.
-  void ReplicateFiles();
+  void ReplicateFiles(Step agreed_step);
   // Call before each StateFetcher::AddRequests.
   void ContinueCopy(StateFetcher& fetcher);
   // Returns null unless `object` names a file on this disk.
@@ -30,7 +30,7 @@ class FileReplicator {
   };
 
   // Null until the other workers have had time to name the inputs that they have recorded.
-  std::shared_ptr<const Dataset> FindDatasetToRecord() const;
+  std::shared_ptr<const Dataset> FindDatasetToRecord(Step agreed_step) const;
   void RefreshList();
   void RequestRefresh() { next_refresh_time_ = Time::min(); }
   void VerifyNextBlock();
