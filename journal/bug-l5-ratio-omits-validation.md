@@ -24,6 +24,8 @@ validation message twice, because of its audit: in a run with s = 5%, the link c
 validation and its audits. If that would leave too few bits, it reserves one copy. If that would too, it reserves nothing. Both cases print the ratio that is reached.
 A standard model may go down to the bits at which its boundaries together have the noise of seven at 1.4 bits, but not below 1 bit for audits, or 0.5 at all. For one copy it may
 always lose a third of a bit. I first allowed that for audits too, which took a model of width 128 from +2.1% to +2.8% (`codec-unit-slope.md`).
+Below 8x, those limits rise by the bits that the lower ratio adds. Without that, a tiny run at 4x with s = 8% trained with the bits of about 8x, and its forks to other ratios
+differed from it by 1.5% (`test_changing_the_ratio_keeps_the_loss_within_one_percent`).
 The loss of a large standard model with its reserve of 15% was not measured; the estimate for it rises by half. A subspace may lose an eighth of its bits.
 
 Half of the existing 2% for repeated messages counts towards the audits, so `fenmark` keeps its bits and its losses. A subspace reserves only for periodic validation,
