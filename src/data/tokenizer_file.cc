@@ -91,7 +91,7 @@ void WriteFileContents(const FileContents& files, const fs::path& directory) {
       throw Error("the tokenizer has a file outside its directory: {}", name);
     }
     fs::create_directories(*directories.insert((directory / name).parent_path()).first);
-    WriteFileInPlace(directory / name, std::array{std::string_view(content)});
+    WriteFileInPlace(directory / name, std::array<std::string_view, 1>{content});
   }
   for (const fs::path& path : directories) ReadOnlyFile(path).SyncContent();
 }
