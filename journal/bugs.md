@@ -159,6 +159,9 @@ Each fixed or attempted bug has a file `bug-ID-*.md`, which also names the limit
 |M202|fixed|B1|New workers count as copies while they fetch the commit log, so losing the old site takes commits back|
 |M206|fixed|P15|An older backup that is copied over a directory, or a damaged record, hides intact checkpoints from readers|
 |M203|fixed|P72|Workers exit 0 with the final step or a snapshot in one site, and such a snapshot is not always named|
+|M210|fixed|P72|A finished `launch` says "already finished" without refilling a wiped or stale site, or mirroring a pin that was added after the end|
+|M211|fixed|P15|A backup that spans the first `launch` of a `fork --output` copy is refused as a run of `train`|
+|M212|open|P72|The workers of a finished site, restarted alone after the other site was wiped, exit 0 and say that the final step is in both sites|
 |A1|fixed|B4|A read error on one worker's token file makes every worker exit 1. Known: so do two unrelated transient errors of one microbatch|
 |A2|fixed|B4|One worker's hung token read, or hung compute thread, stalls the run without limit|
 |A3|fixed|B4, P27|A stage whose only replica is a guest is lost at a restart or a fork, and the run stalls for good|

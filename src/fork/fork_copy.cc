@@ -187,17 +187,24 @@ void CheckCopyIsComplete(const fs::path& output_directory) {
               output_directory.string());
 }
 
+// A backup that spans the first `launch` has both the state directory and the workers' directories.
 bool IsUnstartedCopy(const fs::path& output_directory) {
   return fs::exists(output_directory / kTrainerStateDirectoryName / kCopyMarkerName) &&
-         !fs::exists(output_directory / kResolvedConfigName);
+         (!fs::exists(output_directory / kResolvedConfigName) ||
+          fs::exists(output_directory / kWorkersDirectoryName));
 }
 
 void AssignCopyToWorker(const fs::path& output_directory, const ClusterConfig& cluster) {
   FileSystem& file_system = GetPosixFileSystem();
   const fs::path workers_directory = output_directory / kWorkersDirectoryName;
   CreateDurableDirectory(file_system, workers_directory);
-  file_system.RenameFile(output_directory / kTrainerStateDirectoryName,
-                         workers_directory / cluster.workers.at(0).name);
+  // If a backup has that worker's directory too, the copy becomes the directory of a removed
+  // worker, from which `launch` imports a commit that the others lack.
+  fs::path target = workers_directory / cluster.workers.at(0).name;
+  for (int index = 1; fs::exists(target) && !fs::is_empty(target); ++index) {
+    target = workers_directory / fmt::format("fork-copy-{}", index);
+  }
+  file_system.RenameFile(output_directory / kTrainerStateDirectoryName, target);
   file_system.SyncDirectory(workers_directory);
   file_system.SyncDirectory(output_directory);
 }

@@ -13,6 +13,7 @@
 #include "launcher/trace_merge.h"
 #include "monitor/monitor.h"
 #include "stage/run_inputs.h"
+#include "store/pin_inventory.h"
 #include "store/retention_files.h"
 #include "store/store_reader.h"
 #include "store/stored_record.h"
@@ -105,13 +106,73 @@ std::string DescribeFinalStepDamage(const OutputDirectory& output) {
   return "";
 }
 
-// Returns whether the run is finished and its final step is intact. If the step is damaged, removes
-// the markers, so that the run counts as finished only once the workers have restored it.
+// Returns the pins, origins and retained snapshots that `inventory` has all stages of.
+std::set<StepId> ListMirroredSteps(const PinInventory& inventory, Step final_step) {
+  std::set<StepId> steps;
+  for (const Pin& pin : ListActivePins(inventory.pins)) {
+    steps.insert(IdentifyStep(inventory.history, pin.run_index, Step(pin.step)));
+  }
+  for (const auto& [id, stages] : inventory.stages) {
+    if (inventory.policy && inventory.IsRetainedByPolicy(id) &&
+        inventory.policy->IsRetainedSnapshot(id.step, final_step)) {
+      steps.insert(id);
+    }
+  }
+  std::erase_if(steps, [&](StepId id) { return !inventory.IsComplete(id); });
+  return steps;
+}
+
+// Returns what the removal of one site of cluster.workers would lose, or an empty string.
+std::string DescribeMissingMirror(const OutputDirectory& output) {
+  const Config& config = output.config();
+  PinInventory all_sites;
+  std::map<std::string, PinInventory> inventories_by_site;
+  for (const WorkerConfig& worker : config.cluster.workers) {
+    const PinInventory inventory =
+        ReadPinInventory(GetPosixFileSystem(), output.GetWorkerDirectory(worker.name));
+    inventories_by_site[worker.site].Merge(inventory);
+    all_sites.Merge(inventory);
+  }
+  if (inventories_by_site.size() < 2) return "";
+  const auto is_in_two_sites = [&](const auto& is_in_site) {
+    return std::ranges::count_if(inventories_by_site,
+                                 [&](const auto& entry) { return is_in_site(entry.second); }) >= 2;
+  };
+  const Step final_step(config.definition.training.steps);
+  const StepId final_id = IdentifyStep(all_sites.history, config.GetRunIndex(), final_step);
+  const auto has_final_step = [&](const PinInventory& site) {
+    return site.IsComplete(final_id) &&
+           std::ranges::any_of(site.commit_steps, [&](const auto& entry) {
+             return entry.first >= final_id.run_index && entry.second >= final_step;
+           });
+  };
+  if (!is_in_two_sites(has_final_step)) {
+    return fmt::format("step {} is not in two sites", final_step);
+  }
+  for (const StepId id : ListMirroredSteps(all_sites, final_step)) {
+    for (const Stage stage : all_sites.stages.at(id)) {
+      const auto has_stage = [&](const PinInventory& site) {
+        return site.stages.contains(id) && site.stages.at(id).contains(stage);
+      };
+      if (!is_in_two_sites(has_stage)) {
+        return fmt::format("stage {} of step {} is not in two sites", stage, id.step);
+      }
+    }
+  }
+  return "";
+}
+
+// Returns whether the run is finished, intact and mirrored. If it is only finished, removes the
+// markers, so that the run counts as finished only once the workers have restored the copies.
 bool VerifyFinishedRun(const OutputDirectory& output) {
   if (!output.IsRunFinished()) return false;
-  const std::string damage = DescribeFinalStepDamage(output);
-  if (damage.empty()) return true;
-  LogToStderr("farpipe: warning: restoring the final step of the finished run: {}", damage);
+  if (const std::string damage = DescribeFinalStepDamage(output); !damage.empty()) {
+    LogToStderr("farpipe: warning: restoring the final step of the finished run: {}", damage);
+  } else if (const std::string risk = DescribeMissingMirror(output); !risk.empty()) {
+    LogToStderr("farpipe: warning: mirroring the finished run: {}", risk);
+  } else {
+    return true;
+  }
   for (const auto& directory : ListStateDirectories(GetPosixFileSystem(), output.path())) {
     RetentionFiles(GetPosixFileSystem(), directory).RemoveFinishedMarker();
   }
