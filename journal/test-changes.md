@@ -261,11 +261,14 @@ Tests that only have new paths, or `farpipe fork` in place of `--fork-at`, are n
 | `test_metadata_directory_of_a_table_is_skipped` | Its control skips `_spark_metadata` | It skips `_temporary`. `test_table_is_refused_under_every_name` expects the refusal of `_spark_metadata` | A model's review: as strict |
 | `test_stale_record_of_release_031_is_replaced` | The export from a stale record succeeds with a warning | It fails, and has the right template with `--tokenizer` | A model's review: stricter; the test is new in this release |
 | `test_a_fork_does_not_take_added_files_of_a_setting_that_it_omits` | The fork is refused | It succeeds, and its start ignores exactly the omitted setting's file | A model's review: as strict; the test is new in this release |
+| `test_table_is_refused_under_every_name` | Delta Lake, Iceberg, Hudi and Paimon markers | Also one of Spark streaming and two of Databricks | A model's review: stricter |
+| `test_commands_on_a_copy_do_not_reach_the_original` | Copies a running worker's directory without its checkpoints and temporary files | Also without the log's `*.copy` files, which each commit replaces. Same assertions | A model's review: as strict |
+| The archive of `test_stale_record_of_release_031_is_replaced` | Among the released runs, so `test_released_runs.py` took it for one | The same bytes in `fixtures/tokenizers/` | A model's review: as strict; every archive of a released run is still tested |
 
 ### Found by the review
 
 A model that wrote none of the changes above read every difference of an existing test from 0.3.1 (f7e285b). It ran the tests that it restored,
-but neither the whole suite nor the planted bugs. These changes had no row. No second reviewer has checked the restored tests.
+but neither the whole suite nor the planted bugs. These changes had no row.
 
 | test | old check | new check | independent review |
 | --- | --- | --- | --- |
@@ -284,3 +287,16 @@ but neither the whole suite nor the planted bugs. These changes had no row. No s
 | `test_an_abandoned_pin_keeps_a_record_that_is_unreadable_during_the_switch` | The read error lasts for the start that forks | For the first start after the fork | A model's review: as strict |
 | `test_an_extension_keeps_what_earlier_forks_changed`, `test_a_dry_run_changes_nothing`, `test_a_dry_run_refuses_what_the_command_refuses`, `test_refuses_a_fork_and_changes_nothing` | The messages of a start with `--fork-at` | Those of `fork`; the same unchanged files | A model's review: as strict |
 | `plant_bugs.py`, "an exit before the final step is mirrored" | Sets the outcome | Returns it | A model's review: the same bug. Every pattern matches its source once |
+
+### Review of the restored tests
+
+A second model, which wrote neither the changes nor the restorations, compared the restorations of fc756d6 with release 0.3.1, and ran them. They pass.
+
+| test | old check | new check | independent review |
+| --- | --- | --- | --- |
+| `test_a_fork_prefers_a_pinned_step_to_that_of_a_later_abandoned_run` | The error has "cannot fork at step 10" | Status 1, and any error with "step 10" | A model's review: that was looser, so it requires the old text again. Now stricter |
+| `test_workers_return_to_an_earlier_fork_of_the_same_step` | Also that the return is refused without `--revert`, and is not repeated | Only the forced return, and its commits | A model's review: stricter in digests. `test_fork_command.py` has the refusal without `--force` |
+| `test_moved_or_omitted_validation_data_does_not_repeat_a_fork` | Moved data with the options of a fork that a later one has followed. `train` resumes without one of two data options | Moved data after the second fork, and the worker must commit. Without that option, a worker exits or joins | A model's review: as strict about the history. **Looser,** as the first table says: the second start may be refused |
+| `test_joiner_with_incomplete_data_does_not_roll_back` | The joiner exits, waits or commits, and no fork is added | It exits with 1 before it joins, and the history is equal | A model's review: stricter |
+| `test_released_mixtures.py`, `test_a_fork_of_release_030_resumes_after_a_second_upgrade` | The refusal's text, or a successful start | Also the status and unchanged files, or the commits | A model's review: stricter |
+| The other tests that fc756d6 changes | See the previous table and the rows that say "restored" | The fault has its target again, and the two timeouts of 30 s also cover the fork | A model's review: as strict |

@@ -48,7 +48,7 @@ def test_a_fork_prefers_a_pinned_step_to_that_of_a_later_abandoned_run(run):
         path.unlink()
     settings = {"training.steps": 16, "optimizer.learning_rate": 0.003}
     result = train(run, "train", 10, settings)
-    assert result.returncode == 1 and "step 10" in result.stderr, result.stdout
+    assert result.returncode == 1 and "cannot fork at step 10" in result.stderr, result.stderr
     assert train_commits(run, "train", 15, settings)[:15] == commits[:15]
 
 
