@@ -5,8 +5,10 @@
 
 #include <CLI/CLI.hpp>
 #include <cerrno>
+#include <climits>
 #include <cstring>
 #include <exception>
+#include <locale>
 #include <set>
 
 #include "base/error.h"
@@ -16,6 +18,12 @@
 #include "cli/version.h"
 
 namespace {
+
+// libstdc++ fills this cache without a lock whenever a thread compiles a std::regex.
+void FillNarrowingCache() {
+  const auto& facet = std::use_facet<std::ctype<char>>(std::locale());
+  for (int code = 0; code <= UCHAR_MAX; ++code) facet.narrow(static_cast<char>(code), '\0');
+}
 
 // Otherwise a file would get the number of a closed stream, and receive its output.
 void ReserveStandardDescriptors() {
@@ -68,6 +76,7 @@ int main(int argc, char** argv) {
   // A process that has restarted itself is named "exe".
   prctl(PR_SET_NAME, program_invocation_short_name);
   ReserveStandardDescriptors();
+  FillNarrowingCache();
   try {
     CLI::App app("Trains one language model as a pipeline across machines joined by slow links.",
                  "farpipe");

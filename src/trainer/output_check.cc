@@ -9,7 +9,7 @@ namespace farpipe {
 void CheckOutputDirectory(const std::filesystem::path& output_directory, OutputOwner owner,
                           const Config& config, const RunInputs& inputs) {
   const bool is_fork = !config.history.empty();
-  RunReport(output_directory, config, inputs.run_id, /*train_token_count=*/0);
+  const RunReport checked_report(output_directory, config, inputs.run_id, /*train_token_count=*/0);
 
   const bool has_train =
       exists(output_directory / kTrainerStateDirectoryName) && !IsUnstartedCopy(output_directory);

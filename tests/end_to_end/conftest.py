@@ -12,6 +12,8 @@ def check_sanitizer_reports(tmp_path_factory, monkeypatch):
     directory = tmp_path_factory.mktemp("sanitizer")
     for name in ["ASAN_OPTIONS", "TSAN_OPTIONS", "UBSAN_OPTIONS"]:
         monkeypatch.setenv(name, f"log_path={directory}/report", prepend=":")
+    # disk_faults.c is preloaded before ASan's runtime.
+    monkeypatch.setenv("ASAN_OPTIONS", "verify_asan_link_order=0", prepend=":")
     yield
     reports = [path.read_text() for path in directory.iterdir()]
     assert not reports, reports[0]

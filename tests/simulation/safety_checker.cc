@@ -164,7 +164,8 @@ void SafetyChecker::RecordLogDamage(Machine& machine) {
     }
   }
   for (const std::filesystem::path& directory : directories) {
-    const CommitLog log(machine.disk, directory / "commits");
+    // A writer's view, because a reader's would fill the damage from commit_copies/.
+    const CommitLog log(machine.disk, directory / "commits", kStateDirectory);
     const Step last_step = log.ReadLast().value_or(CommitRecord()).step;
     for (Step step(1); step < last_step; ++step) {
       step = step + std::ssize(log.Read(step, SIZE_MAX));

@@ -5,7 +5,7 @@
 namespace farpipe {
 namespace {
 
-using std::chrono_literals::operator""s;
+using std::chrono_literals::operator""s;  // NOLINT(misc-unused-using-decls): it is used.
 
 constexpr LeaseTable::TimePoint kStart{};
 
