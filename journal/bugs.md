@@ -162,6 +162,7 @@ Each fixed or attempted bug has a file `bug-ID-*.md`, which also names the limit
 |M210|fixed|P72|A finished `launch` says "already finished" without refilling a wiped or stale site, or mirroring a pin that was added after the end|
 |M211|fixed|P15|A backup that spans the first `launch` of a `fork --output` copy is refused as a run of `train`|
 |M212|open|P72|The workers of a finished site, restarted alone after the other site was wiped, exit 0 and say that the final step is in both sites|
+|M213|fixed|P15|A migrated log has no `commit_copies/`, so after one damaged byte `export` silently gives an earlier step|
 |A1|fixed|B4|A read error on one worker's token file makes every worker exit 1. Known: so do two unrelated transient errors of one microbatch|
 |A2|fixed|B4|One worker's hung token read, or hung compute thread, stalls the run without limit|
 |A3|fixed|B4, P27|A stage whose only replica is a guest is lost at a restart or a fork, and the run stalls for good|

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "base/serialize.h"
 #include "store/event_log.h"
 #include "store/files.h"
 #include "store/legacy_layout.h"
@@ -12,6 +13,7 @@
 #include "store/retention_files.h"
 #include "store/run_events.h"
 #include "store/run_record_file.h"
+#include "store/segment_copies.h"
 #include "store/state_directories.h"
 #include "store/stored_record.h"
 
@@ -62,6 +64,7 @@ class Migration {
 
     for (const RunStore& store : layout_.stores) {
       CopyCommits(store);
+      WriteSegmentCopies(GetTarget(store.run_index));
       LinkCheckpoints(store);
       if (store.directory != directory_) CopyEarlierReports(store);
     }
@@ -201,6 +204,28 @@ class Migration {
     if (!needs_merge) return;
     CommitLog(file_system_, target, directory_)
         .Insert(CommitLog(file_system_, source).ReadIntact(Step(1), Step(INT64_MAX)));
+  }
+
+  // Unlike SegmentCopies::ReplaceCopy, this is durable and reports errors, because a finished run
+  // has no later append that repeats it. As there, records after a gap get no copy.
+  void WriteSegmentCopies(const fs::path& run_directory) {
+    const fs::path log_directory = run_directory / kCommitDirectoryName;
+    const CommitLog log(file_system_, log_directory);
+    for (Step first_step(1);; first_step = first_step + CommitLog::kStepsPerSegment) {
+      const std::vector<CommitRecord> records = log.Read(first_step, CommitLog::kStepsPerSegment);
+      if (records.empty()) return;
+      const Step last_step = records.back().step;
+      const fs::path path = run_directory / "commit_copies" / fmt::format("{:012}.copy", last_step);
+      PrepareDirectory(path.parent_path());
+      if (SegmentCopies(file_system_, log_directory).ReadCopy(last_step).empty()) {
+        Bytes bytes;
+        for (const CommitRecord& record : records) {
+          AppendStoredRecord(StoredRecordKind::kCommit, Serialize(record), bytes);
+        }
+        ReplaceFile(file_system_, path, [&](File& file) { file.Write(0, bytes); });
+      }
+      if (std::ssize(records) < CommitLog::kStepsPerSegment) return;
+    }
   }
 
   // An I/O error may be transient, and must not block the migration.

@@ -161,6 +161,17 @@ TEST_P(MigrationTest, AnOldBackupOverTheMigratedDirectoryMigratesAgain) {
   EXPECT_TRUE(GetFinishedFiles() == expected_files);
 }
 
+TEST_P(MigrationTest, ReadersTakeADamagedLastRecordFromTheCopyOfTheLog) {
+  Migrate();
+  file_system_.LosePower();
+  for (auto [path, content] : file_system_.GetImage()) {
+    if (!path.ends_with(".log") || !CommitLog::IsLogFileName(fs::path(path).filename())) continue;
+    content.at(content.size() - 20) ^= 1;
+    file_system_.SetFileContent(path, content);
+  }
+  ExpectSameContents();
+}
+
 TEST_P(MigrationTest, AnotherRunIsRefusedWithTheDiskUnchanged) {
   history_.front().run_id = Digest{1, 2};
   EXPECT_THROW(Migrate(), IncompatibilityError);
