@@ -322,6 +322,8 @@ Each fixed or attempted bug has a file `bug-ID-*.md`, which also names the limit
 |H100|fixed|P1|The advice to roll back names too late a step if the faulty machine's leader was lost|
 |H101|fixed|B4, P32|One machine's NaN in a projector update stalls the run, and then ends it|
 |H114|fixed|P1|The advice to roll back names too late a step if the faulty machine's first leader was replaced|
+|H210|fixed|P1|A faulty machine that committed steps alone, disagrees with a joiner and dies before the third result gets no `unaudited_commits` alert or advice|
+|H211|open|P1|If the directory of a faulty worker of release 0.3.1 is erased at the upgrade, the advice to roll back can name too late a step|
 |L1|fixed|B5|The defaults (Muon, subspace) lose 3.0 to 5.0% at widths 64 and 128 with a 4x feed-forward layer and a small vocabulary, without a notice|
 |L2|partly fixed|B5|Known: a standard model with few tokens per step. SmolLM2 loses 3.0% with 16,384 and 8% with 8,192|
 |L3|partly fixed|B5|Known: a standard model from scratch at width 128 loses 3.3 to 5.2%, in part without a notice|

@@ -188,7 +188,7 @@ void AddUnauditedCommitAlerts(const Json& status, Json& alerts) {
   const Json exclusions = status.value("unaudited_exclusions", Json::object());
   for (const auto& [name, description] : exclusions.items()) {
     AddAlert(alerts, "unaudited_commits", name,
-             fmt::format("worker {} was excluded: {}", name, description.get<std::string>()),
+             fmt::format("worker {}: {}", name, description.get<std::string>()),
              "Until then, the model may differ from that of a run on healthy machines.");
   }
 }

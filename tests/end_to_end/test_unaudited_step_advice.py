@@ -4,7 +4,7 @@ import re
 import shutil
 
 import pytest
-from launched_run import ENDLESS_RUN, FIXED_STAGES, TIMEOUT_SECONDS
+from launched_run import ENDLESS_RUN, FIXED_STAGES, TIMEOUT_SECONDS, wait_until
 from test_faulty_machine_limits import cluster  # noqa: F401
 
 
@@ -88,3 +88,23 @@ def test_advice_survives_a_replacement_before_the_next_worker_of_the_machine(
                       if commit["digest"] != expected["digest"])
     assert 7 < int(re.search(r"from step (\d+) on", advice)[1]) <= wrong_step
     assert 0 < int(re.search(r"`farpipe fork --fork-at (\d+) ", advice)[1]) < wrong_step
+
+
+def test_advice_names_a_suspect_that_died_before_the_third_result(run, cluster):  # noqa: F811
+    cluster.configure(["s0a", "s1a", "s1c", "s1d"], {**ENDLESS_RUN, **FIXED_STAGES})
+    cluster.switch_path.touch()
+    cluster.start_worker("s1a", machine="faulty", fault_name="update_rounding")
+    cluster.start_worker("s0a")
+    assert cluster.wait_for_step("s0a", 5)
+    assert cluster.read_commits("s0a")[0]["digest"] != run.compute_reference_commits(1)[0]["digest"]
+    cluster.start_worker("s1c")
+    wait_until(lambda: "third result" in cluster.read_status("s0a")["waiting_for"], "the dispute")
+    assert not cluster.read_status("s0a")["unaudited_exclusions"]
+    cluster.processes["s1a"].kill()
+    cluster.start_worker("s1d")
+    assert cluster.wait_for_step("s0a", len(cluster.read_commits("s0a")) + 30)
+    status = cluster.read_status("s0a")
+    assert list(status["unaudited_exclusions"]) == ["s1a"]
+    assert "from step 1 on" in status["unaudited_exclusions"]["s1a"]
+    alert, = [alert for alert in status["alerts"] if alert["kind"] == "unaudited_commits"]
+    assert "excluded" not in alert["message"]

@@ -1,5 +1,7 @@
 #include "protocol/commit/rollback_advice.h"
 
+#include <algorithm>
+
 namespace farpipe {
 namespace {
 
@@ -10,12 +12,26 @@ std::optional<Step> FindFirstUnauditedStep(const RunHistory& history, const Unau
   for (const MachineId machine : ListMachineKeys(worker, suspicion)) {
     if (!steps.contains(machine)) continue;
     for (const auto& [run_index, step] : steps.at(machine)) {
-      if (run_index <= suspicion.exclusion_run_index && IsInLine(history, run_index, step)) {
+      if (suspicion.version == kExcludedVersion && run_index > suspicion.exclusion_run_index) {
+        continue;
+      }
+      if (IsInLine(history, run_index, step)) {
         first_step = std::min(first_step.value_or(step), step);
       }
     }
   }
   return first_step;
+}
+
+// A suspect that exits before the third result is never excluded, although audits confirm its
+// opponents. An excluded opponent is never cleared.
+bool HasOnlyClearedOpponents(const Suspicions& suspicions, const Suspicion& suspicion) {
+  return !suspicion.opponents.empty() && std::ranges::any_of(suspicion.stages, [&](Stage stage) {
+    return std::ranges::all_of(suspicion.opponents, [&](const WorkerName& name) {
+      const Suspicion* opponent = FindOrNull(suspicions, name);
+      return opponent != nullptr && !opponent->AppliesTo(stage);
+    });
+  });
 }
 
 std::string DescribeRollback(const Context& context, Step first_step, Step committed_step) {
@@ -37,12 +53,16 @@ std::map<WorkerName, std::string> DescribeRollbacks(const Context& context,
                                                     const Ledger& ledger) {
   std::map<WorkerName, std::string> descriptions;
   for (const auto& [worker, suspicion] : invalidations.suspicions()) {
-    if (suspicion.version != kExcludedVersion) continue;
+    const bool is_excluded = suspicion.version == kExcludedVersion;
+    if (!is_excluded && !HasOnlyClearedOpponents(invalidations.suspicions(), suspicion)) continue;
     if (const std::optional<Step> first_step = FindFirstUnauditedStep(
             context.options.history, ledger.unaudited_steps().steps(), worker, suspicion)) {
       descriptions[worker] = fmt::format(
-          "its results were wrong, and commits from step {} on include steps that its machine "
-          "computed without an audit; {}",
+          "{}, and commits from step {} on include steps that its machine computed without an "
+          "audit; {}",
+          is_excluded
+              ? "its results were wrong"
+              : "its results differed from those of workers that have since passed an audit",
           *first_step, DescribeRollback(context, *first_step, ledger.GetCommittedStep()));
     }
   }
