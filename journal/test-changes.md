@@ -252,7 +252,7 @@ Tests that only have new paths, or `farpipe fork` in place of `--fork-at`, are n
 | `history_checker.py` | Every worker ends with status 0. A crash during a switch is not checked | Status 5 too, if the last line names only steps whose last copy a disk fault destroyed. Every crash is checked. The phase `paused` is valid only during a paused fork | A model's review: as strict: status 5 is accepted only where 0 would hide a destroyed step. A refused fork of paused workers now also counts as a disturbance |
 | `history_reference.py` | A fork has the settings of all earlier requests | Those of its origin and its own request, and without `--fork-at` those of a fork that has no commit. It is queried every 800 steps, since seed 7005 outlasted its retention | A model's review: as strict |
 | The tests of A114 and L7 | Accept either outcome | Must fail while the bug is open | A model's review: stricter |
-| `SafetyChecker::RecordLogDamage` | Lists the damaged records with a reader's `CommitLog`, which since M206 fills them from `commit_copies/`. Seeds 135, 916, 1041, 1134, 1471, 1501, 1709, 1749 and 2029 then failed on the gap that their own fault had made | Reads the segments as a writer does, so it excuses the damaged records, as in 0.3.1 | |
+| `SafetyChecker::RecordLogDamage` | Lists the damaged records with a reader's `CommitLog`, which since M206 fills them from `commit_copies/`. Seeds 135, 916, 1041, 1134, 1471, 1501, 1709, 1749 and 2029 then failed on the gap that their own fault had made | Reads the segments as a writer does, so it excuses the damaged records, as in 0.3.1 | A model's review: as strict as f7e285b: a writer ignores the copy of a damaged segment, so only records that a fault destroyed may be missing. All nine seeds are checker errors: each trace fails at the injected gap, and a newer binary passes them. Not a regression, but a limit: `Recover` does not repair a damaged segment from its copy, so in seeds 916 and 1041 an empty peer inherits the gap, as 0.3.1 allowed |
 | `make test-tsan` | Runs the simulator's scenarios and the planner's agreement tests, which have one thread | Runs only `seed_test.cc` of them, which has several. `make test` and `make test-asan` run the same tests as before | A model's review: fewer tests, but no gap: the omitted ones start no second thread |
 
 ### Token files and tokenizers
