@@ -42,3 +42,9 @@ These were not timed one by one.
 | `wait_until` fails once a process has crashed, a required one has exited, or none is left | The failure comes at once, with the log. The first version ignored the children of a killed launcher, and failed a correct test |
 
 A cache for clang-tidy was considered and not built: no packaged tool offers it, and a wrong key would skip a check.
+
+## Result
+
+The first complete run took 1,808 s on 32 cores, with a mostly cold cache for the sanitizers and with other builds and tests on the machine.
+The end-to-end tests under TSan found a race at once: libstdc++ fills the cache of `ctype<char>::narrow` without a lock when two threads
+compile a `std::regex`. `main` now fills it first.
