@@ -46,5 +46,7 @@ A cache for clang-tidy was considered and not built: no packaged tool offers it,
 ## Result
 
 The first complete run took 1,808 s on 32 cores, with a mostly cold cache for the sanitizers and with other builds and tests on the machine.
+With a warm cache, and other work only in its first minute, it took 933 s: `test` 501, then `simulate` 240, and beside them `fuzz` 792, `test-tsan` 827, `lint` 841 and
+`test-asan` 933. A cold cache on an idle machine was not timed.
 The end-to-end tests under TSan found a race at once: libstdc++ fills the cache of `ctype<char>::narrow` without a lock when two threads
 compile a `std::regex`. `main` now fills it first.
