@@ -1,13 +1,13 @@
 cmake_minimum_required(VERSION 3.22)
-project(farpipe VERSION 0.3.1 LANGUAGES CXX)
+project(farpipe VERSION 0.4.0 LANGUAGES CXX)
 
 include(cmake/options.cmake)
 include(cmake/libraries.cmake)
 include(cmake/targets.cmake)
 
 # Each library depends only on those before it.
-foreach(directory base kernels model optimizer codec data config stage store fork audit trainer protocol
-                  simulation transport status client monitor worker launcher planner inference cli)
+foreach(directory base objects kernels optimizer model codec data config stage store archive fork audit
+                  trainer protocol simulation transport status client monitor worker launcher planner inference cli)
   if(EXISTS ${PROJECT_SOURCE_DIR}/src/${directory}/CMakeLists.txt)
     add_subdirectory(src/${directory})
   endif()

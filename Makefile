@@ -5,11 +5,13 @@ PYTHON ?= /usr/bin/python3
 JOBS ?= $(shell nproc)
 PREFIX ?= /usr/local
 FARPIPE_PEER_PYTHON ?= $(CURDIR)/build-peer/bin/python
+# The tests of s3:// URLs are skipped without this prefix of pytest's command.
+WITH_S3_SERVER = $(if $(wildcard build-s3/bin/weed),$(PYTHON) scripts/run_with_s3_server.py build-s3/bin/weed)
 
 CXX_FILES = $(shell git ls-files '*.cc' '*.h')
 PYTHON_FILES = $(shell git ls-files '*.py')
 
-.PHONY: all demo install package peer test test-asan test-tsan simulate fuzz lint format clean
+.PHONY: all demo install package peer s3-server test test-asan test-tsan simulate fuzz lint format clean
 .NOTPARALLEL:
 
 all:
@@ -34,6 +36,11 @@ peer:
 	  --prefix $(CURDIR)/build-peer --channel conda-forge python=3.12 pytorch-cpu numpy \
 	  transformers sentencepiece tensorboard tokenizers pyarrow-core libparquet
 
+# SeaweedFS, which the test targets then start on loopback. Needs micromamba.
+s3-server:
+	test -x build-s3/bin/weed || micromamba create --yes --quiet --prefix $(CURDIR)/build-s3 \
+	  --channel conda-forge 'seaweedfs>=4.18'
+
 # $(call run_cxx_tests,preset,build directory)
 define run_cxx_tests
 	@scripts/install_packages.sh build test
@@ -45,18 +52,24 @@ endef
 # An end-to-end test uses about 0.7 cores.
 test:
 	$(call run_cxx_tests,release,build)
-	FARPIPE_PEER_PYTHON=$(wildcard $(FARPIPE_PEER_PYTHON)) \
+	FARPIPE_PEER_PYTHON=$(wildcard $(FARPIPE_PEER_PYTHON)) $(WITH_S3_SERVER) \
 	  $(PYTHON) -m pytest --numprocesses $$(($(JOBS) < 6 ? 4 : $(JOBS) * 3 / 4)) --durations 10
 
 test-asan test-tsan: test-%:
 	$(call run_cxx_tests,$*,build-$*)
-	FARPIPE_BINARY=build-$*/farpipe $(PYTHON) -m pytest -m sanitized --numprocesses $$(($(JOBS) / 4 + 1))
+	FARPIPE_BINARY=build-$*/farpipe $(WITH_S3_SERVER) \
+	  $(PYTHON) -m pytest -m sanitized --numprocesses $$(($(JOBS) / 4 + 1))
 
 simulate:
 	@scripts/install_packages.sh build test
 	cmake --preset release -DFARPIPE_BUILD_TESTS=ON
 	cmake --build build --parallel $(JOBS) --target simulate
 	build/tests/simulation/simulate --count 2500
+	build/tests/simulation/simulate --count 500 --lost-sites
+	build/tests/simulation/simulate --count 200 --divided-updates
+	build/tests/simulation/simulate --count 200 --divided-updates --faulty-machine
+	build/tests/simulation/simulate --count 150 --segmented-updates
+	build/tests/simulation/simulate --count 40 --segmented-updates --lost-sites
 
 fuzz:
 	@scripts/install_packages.sh build test fuzz
@@ -77,4 +90,4 @@ format:
 	@clang-format -i $(CXX_FILES)
 
 clean:
-	rm -rf build build-asan build-tsan build-fuzz build-lint build-planted build-peer dist
+	rm -rf build build-asan build-tsan build-fuzz build-lint build-planted build-peer build-s3 dist

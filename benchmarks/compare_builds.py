@@ -15,6 +15,7 @@ A run is LABEL BINARY [options]:
   --fault NAME:SPEED:BEGIN:END  slows a full-speed worker between two seconds of the run; 0 kills it
   --replace SECONDS             starts an empty worker, with a new name, on each killed one's host
   --without NAME                leaves out a worker, or a site
+  --copies N                    makes N workers of each one of the configuration
   --layout NAME                 replaces the cluster by one of uneven_layouts.toml
 The NAME of a fault may be a pattern, such as w*9. Its other options, such
 as --set, go to `farpipe worker`.
@@ -39,6 +40,7 @@ from typing import Any
 PAUSE_SECONDS = 2  # Between two runs.
 DUTY_CYCLE_SECONDS = 0.05
 SAMPLE_INTERVAL_SECONDS = 0.5
+LOG_EXCERPT_LENGTH = 4000  # Characters kept from each end of a worker's log.
 
 Record = dict[str, Any]
 
@@ -80,6 +82,11 @@ def read_layout(name: str) -> tuple[list[Record], int]:
     return workers, microbatch_count
 
 
+def copy_workers(workers: list[Record], copy_count: int) -> list[Record]:
+    return [{**worker, "name": f"{worker['name']}{index}"}
+            for index in range(copy_count) for worker in workers]
+
+
 def assign_hosts(workers: list[Record], hosts_by_site: dict[str, list[str]]) -> None:
     for site in {worker["site"] for worker in workers}:
         members = [worker for worker in workers if worker["site"] == site]
@@ -109,15 +116,34 @@ def find_child_pid(pid: int) -> int:
 
 
 def sample_cpu_seconds(pid: int) -> list[float]:
-    """Returns the time, the CPU seconds of the process and of its event loop, and the TCP segments
-    that the machine has sent."""
+    """Returns the time, the CPU seconds of the process and of its event loop, the TCP segments
+    that the machine has sent, and the machine's CPU seconds."""
     def read_seconds(path: str) -> float:
         fields = pathlib.Path(path).read_text().rsplit(")", 1)[1].split()
         return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
     lines = pathlib.Path("/proc/net/snmp").read_text().splitlines()
     names, values = (line.split() for line in lines if line.startswith("Tcp:"))
+    user, nice, system, _, _, interrupt, soft_interrupt = map(
+        int, pathlib.Path("/proc/stat").read_text().split()[1:8])
     return [time.time(), read_seconds(f"/proc/{pid}/stat"),
-            read_seconds(f"/proc/{pid}/task/{pid}/stat"), int(values[names.index("OutSegs")])]
+            read_seconds(f"/proc/{pid}/task/{pid}/stat"), int(values[names.index("OutSegs")]),
+            (user + nice + system + interrupt + soft_interrupt) / os.sysconf("SC_CLK_TCK")]
+
+
+def read_peak_memory_mib(pid: int) -> int | None:
+    """Returns the peak resident memory, or None if the process has exited."""
+    with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+        for line in pathlib.Path(f"/proc/{pid}/status").read_text().splitlines():
+            if line.startswith("VmHWM:"):
+                return int(line.split()[1]) >> 10
+    return None
+
+
+def read_log_excerpt(path: pathlib.Path) -> str:
+    text = path.read_text(errors="replace")
+    if len(text) <= 2 * LOG_EXCERPT_LENGTH:
+        return text
+    return f"{text[:LOG_EXCERPT_LENGTH]}\n[...]\n{text[-LOG_EXCERPT_LENGTH:]}"
 
 
 def supervise_worker(pid: int, faults: list[list[float]], start_time: float,
@@ -169,7 +195,8 @@ def run_worker(command: list[str], worker: Record, faults: list[list[float]], st
         (directory / "secret").write_text(f"compare_builds {start_time:.0f}".ljust(64, "-"))
         command = [*command, "--name", worker["name"], "--stage", str(worker["stage"]),
                    "--site", worker["site"], "--state-dir", str(directory / "state"),
-                   "--secret-file", str(directory / "secret"), "--threads", "1",
+                   "--secret-file", str(directory / "secret"),
+                   "--threads", str(worker.get("threads", 1)),
                    "--trace", str(directory / "trace.json")]
         is_throttled = worker.get("speed", 1) < 1
         if is_throttled:
@@ -181,12 +208,13 @@ def run_worker(command: list[str], worker: Record, faults: list[list[float]], st
             time.sleep(1)
             pid = find_child_pid(process.pid) if is_throttled else process.pid
             samples = supervise_worker(pid, faults, start_time, end_time)
+            peak_memory_mib = read_peak_memory_mib(pid)
         finally:
             os.killpg(process.pid, signal.SIGKILL)
             process.wait()
         return {**worker, "start_time": start_time, "cpu_samples": samples,
                 "commits": read_json_lines(directory / "state" / "commits.jsonl"),
-                "log": (directory / "log").read_text(errors="replace")[-4000:],
+                "peak_memory_mib": peak_memory_mib, "log": read_log_excerpt(directory / "log"),
                 **read_trace(directory / "trace.json")}
 
 
@@ -217,6 +245,7 @@ def main() -> None:
     run_parser.add_argument("--replace", type=float)
     run_parser.add_argument("--without", action="append", default=[])
     run_parser.add_argument("--layout")
+    run_parser.add_argument("--copies", type=int)
     config = tomllib.loads(arguments.config.read_text())
     hosts_by_site = {name: hosts.split(",")
                      for name, hosts in (site.split("=") for site in arguments.site)}
@@ -241,6 +270,9 @@ def main() -> None:
             members, microbatch_count = read_layout(run.layout)
             assign_hosts(members, hosts_by_site)
             worker_options += ["--set", f"training.microbatches={microbatch_count}"]
+        if run.copies:
+            members = copy_workers(members, run.copies)
+            assign_hosts(members, hosts_by_site)
         members = [worker for worker in members
                    if not {worker["name"], worker["site"]} & set(run.without)]
         worker = next((worker for worker in members if worker["host"] == arguments.host), None)

@@ -13,6 +13,7 @@ Examples:
 import argparse
 import dataclasses
 import json
+import resource
 import subprocess
 from typing import Any, Optional
 
@@ -26,13 +27,14 @@ GAP_LIMIT_PERCENT = 3
 @dataclasses.dataclass
 class Run:
     name: str
-    baseline: Optional[str]  # The name of an uncompressed run; None for those.
+    baseline: Optional[str]  # The name of the run that the gap refers to, if there is one.
     series: Optional[str]  # The series of the plot that shows this run.
     corpus: str  # A directory under data/.
     settings: list[str]
     commit: str
     ratio: float  # The lowest over compressed boundaries and directions, from bytes sent.
     validation_losses: dict[str, float]  # By step, ascending.
+    cpu_seconds: Optional[int] = None  # Of training and validation; None if the run was resumed.
 
     def get_final_loss(self) -> float:
         return list(self.validation_losses.values())[-1]
@@ -48,6 +50,11 @@ def write_runs(runs: dict[str, Run]) -> None:
         "".join(json.dumps(dataclasses.asdict(run)) + "\n" for run in runs.values()))
 
 
+def get_child_cpu_seconds() -> float:
+    usage = resource.getrusage(resource.RUSAGE_CHILDREN)
+    return usage.ru_utime + usage.ru_stime
+
+
 def measure_run(run: Run) -> None:
     """Trains `run` under runs/loss/, resuming if it was interrupted, and replaces its results."""
     output_directory = REPOSITORY / "runs" / "loss" / run.name
@@ -58,7 +65,10 @@ def measure_run(run: Run) -> None:
                     f"data.validation={json.dumps([str(corpus_directory / 'val_*.bin')])}",
                     *run.settings]:
         command += ["--set", setting]
+    is_resumed = output_directory.exists()
+    start_seconds = get_child_cpu_seconds()
     subprocess.run(command, check=True, cwd=REPOSITORY)
+    run.cpu_seconds = None if is_resumed else round(get_child_cpu_seconds() - start_seconds)
     if not (output_directory / "export").exists():  # Other runs start from these weights.
         subprocess.run([BINARY, "export", output_directory, "--output",
                         output_directory / "export"], check=True)
@@ -81,13 +91,14 @@ def compute_gaps_percent(run: Run, runs: dict[str, Run]) -> dict[int, float]:
 
 
 def print_table(runs: dict[str, Run]) -> None:
-    print("| run | commit | ratio | step | validation loss | gap | against |")
-    print("| --- " * 7 + "|")
+    print("| run | commit | ratio | step | validation loss | gap | against | CPU seconds |")
+    print("| --- " * 8 + "|")
     for run in runs.values():
         step = max(map(int, run.validation_losses))
         gap = compute_gaps_percent(run, runs).get(step)
         print(f"| {run.name} | {run.commit} | {run.ratio:.2f} | {step} | {run.get_final_loss():.4f}"
-              f" | {'' if gap is None else f'{gap:+.1f}%'} | {run.baseline or ''} |")
+              f" | {'' if gap is None else f'{gap:+.1f}%'} | {run.baseline or ''}"
+              f" | {run.cpu_seconds or ''} |")
 
 
 def plot_gap_against_ratio(axes: Any, runs: dict[str, Run]) -> None:

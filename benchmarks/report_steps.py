@@ -126,10 +126,10 @@ def print_run(run: Run) -> None:
                       if "delay_seconds" not in worker)
     print(f"  {microbatch_count / run.compute_step_seconds() / total_speed:.3f} microbatches per",
           "second and unit of nominal speed")
-    process_seconds, loop_seconds, *segment_counts = run.compute_usage()
+    process_seconds, loop_seconds, segment_count, *_ = run.compute_usage()
     print(f"  per worker and step: {process_seconds:.2f} CPU s, {loop_seconds:.3f} of them in the",
           f"event loop ({loop_seconds / process_seconds:.1%})",
-          *(f"; {count:.0f} TCP segments" for count in segment_counts))
+          f"; {segment_count:.0f} TCP segments")
     print("  busy s per step:", *(f"{site} {seconds / len(run.steps):.2f}"
                                   for site, seconds in busy_seconds.items()),
           f"; repeated forward passes {len(forwards) / len(set(forwards)) - 1:.1%}",

@@ -18,7 +18,7 @@ if(FARPIPE_SANITIZERS)
   add_link_options(-fsanitize=${FARPIPE_SANITIZERS})
 endif()
 
-# Lets the tests find libfarpipe_tokenizer.so. DT_RPATH, unlike DT_RUNPATH, also applies to that
+# Lets the tests find the loadable modules. DT_RPATH, unlike DT_RUNPATH, also applies to a
 # module's dependencies and to the sanitizers' dlopen.
 set(CMAKE_BUILD_RPATH ${PROJECT_BINARY_DIR})
 add_link_options(LINKER:--disable-new-dtags)

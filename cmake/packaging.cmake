@@ -1,12 +1,12 @@
-# `make package` builds a relocatable tarball and a .deb. Both bundle SentencePiece, the only shared
-# library that farpipe needs and Debian's base system lacks.
+# `make package` builds a relocatable tarball and a .deb. Both bundle SentencePiece, which Debian's
+# base system lacks. s3:// URLs need the system's libcurl, so that it gets the system's security updates.
 set(documentation_directory share/doc/farpipe)
 
 install(TARGETS farpipe DESTINATION bin)
-install(TARGETS farpipe_tokenizer DESTINATION lib/farpipe)
+install(TARGETS farpipe_http farpipe_tokenizer DESTINATION lib/farpipe)
 # One search path serves the build tree and the installation. To rewrite it at install time, CMake
 # would pad it with empty entries, which the loader reads as the current directory.
-set_target_properties(farpipe farpipe_tokenizer PROPERTIES BUILD_WITH_INSTALL_RPATH ON
+set_target_properties(farpipe farpipe_http farpipe_tokenizer PROPERTIES BUILD_WITH_INSTALL_RPATH ON
                       INSTALL_RPATH "$ORIGIN/../lib/farpipe;$ORIGIN")
 foreach(name sentencepiece sentencepiece_train)
   find_file(${name}_LIBRARY lib${name}.so.0 PATH_SUFFIXES lib/${CMAKE_LIBRARY_ARCHITECTURE} lib
@@ -43,4 +43,5 @@ set(CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA ${PROJECT_SOURCE_DIR}/packaging/postinst)
 execute_process(COMMAND getconf GNU_LIBC_VERSION OUTPUT_VARIABLE glibc_description)
 string(REGEX MATCH "[0-9.]+" glibc_version "${glibc_description}")
 set(CPACK_DEBIAN_PACKAGE_DEPENDS "libc6 (>= ${glibc_version}), libgcc-s1, libstdc++6")
+set(CPACK_DEBIAN_PACKAGE_RECOMMENDS "ca-certificates, libcurl4")
 include(CPack)

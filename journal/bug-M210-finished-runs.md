@@ -26,16 +26,25 @@ That launch renames `state/` to `workers/NAME`, so an updated backup has both, a
 
 Limit: the rename remains, so a backup program that is reading `state/` at that moment sees it vanish, and must run again.
 
-## M212 (open): the last line of a site that restarts alone
+## M212: the last line of a site that restarts alone
 
 Its workers know the other site's copy only from their markers. The status stays 0: restarting finished workers is documented, and
-an absent site is usually intact. The line should be in the past tense: "The final step was in each of the sites a, b when the run
+an absent site is usually intact. The line is now in the past tense: "The final step was in each of the sites a, b when the run
 finished. This start has not checked the other sites' copies."
 
 Only `FinishTracker::CreateOutcome` knows the difference: `FindFinalSites` returns `marker_sites_` instead of `final_sites`.
 Rewriting the message in `Worker::OnNodeOutcome` would repeat that logic outside the simulated protocol, so it was not done.
+`DescribeMirror` chooses the tense, also where the line goes on to name unmirrored steps. A restart of all sites uses the past tense
+too unless the leaders have counted the copies again, because markers are all that it has read of the other sites.
 
-## F213 (open): a restored worker in a fork's majority
+## F213: a restored worker in a fork's majority
 
 The test forks with two of three paused workers, restores one of them from before the fork, and forks again with it and the third.
-The second fork is accepted, so two runs have index 1.
+The second fork was accepted, so two runs had index 1. Two majorities share a worker, but that worker may have forgotten the first fork.
+
+- Detecting a restore by the directory's inode misses a snapshot of the file system or the machine, and a copy over the same files.
+- A larger quorum only raises the number of restored workers that it takes.
+- Chosen: a cluster that may be stale forks only if every worker that any of them knows answers. The error names the absent ones.
+
+The cost is `--force` for a cluster with a retired worker, and for copies under new names. A cluster that trains still forks without
+its absent workers, as it commits without them. So two groups that each cover all stages can fork apart, and then report `rival_run`.

@@ -9,7 +9,7 @@ as its peer. Before the fix of A100, such a worker was refused.
 **Cause.** `LoadStartupState` (src/worker/startup_state.cc) only makes such a worker wait for a run. Nothing compares its settings with those of its
 peers, so the limit of A21 holds for no joiner.
 
-**Fix.** None. A worker does not know its peers' `[checkpoint]` settings, so it either refuses every such joiner (A100) or none. Refusing a run's
-replacements is worse, and release 0.3.0 had no limit either.
+**Fix.** A hello carries its worker's retention. A joiner above the limit adopts a run only from a peer that retains as much, as the peers of a replacement
+do (A100). It exits after running peers have refused it for 3 s.
 
-**Test.** `test_empty_worker_is_refused_more_snapshots_than_its_peers_retain`, which is expected to fail.
+**Test.** `test_empty_worker_is_refused_more_snapshots_than_its_peers_retain`.

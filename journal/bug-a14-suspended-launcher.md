@@ -9,9 +9,11 @@
 **Fix.** A worker waits only while the launcher is not suspended. Otherwise it keeps its newest commits for a later report, and
 the launcher reads the rest from the commit logs. With a fault schedule, workers still wait: the first version let them outpace it.
 
-**Still open.** The launcher itself suspends a worker whose `speed` is below 1, which can therefore stay suspended with it.
-A fix needs the speed limiter in a process of its own, and was not attempted. Nor were the other parts of A14, which have no test: a
+A thread of the launcher suspended each worker whose `speed` is below 1, which could therefore stay suspended with it. The limiter is now a process
+of its own. A timer in the worker that sends itself `SIGCONT` was rejected: it would also end the fault `pause`.
+
+**Still open.** The other parts of A14 have no test: a
 [lost origin](line-of-forks.md#a-lost-origin) cannot be recomputed without the earlier run's data, a guard ends the cycles of
 `ChooseHosting`, and a worker at 10% speed can halve the goodput.
 
-**Test.** `test_workers_commit_while_their_launcher_is_suspended`. `test_slow_worker_is_not_suspended_with_its_launcher` is expected to fail.
+**Test.** `test_workers_commit_while_their_launcher_is_suspended`. `test_slow_worker_is_not_suspended_with_its_launcher`.

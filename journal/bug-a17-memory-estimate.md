@@ -11,8 +11,7 @@ microbatch per stage, whatever the memory.
 and a worker warns if the rest can exceed `--memory-mib`. Cost: a worker with little memory recomputes more, and may host
 fewer stages.
 
-**Still open.** A worker below the worst case only warns. With the same 1 GiB and step, the middle stage still ends with `std::bad_alloc`.
-A refusal at the start would be wrong, because replicas share the messages, and their number is not known then. A fix must move retained
-messages to disk. That was not built.
+**That left it open.** A worker below the worst case only warned, and with the same 1 GiB and step the middle stage still ended with `std::bad_alloc`.
+The guess was that retained messages would have to move to disk. They can simply be dropped: see [memory-budget.md](memory-budget.md), which replaced the estimate.
 
-**Tests.** `MemoryCheckTest.TheBoundCoversTheMessagesOfAStep` and `TheMemoryOptionLimitsActivationsOrWarns`.
+**Tests.** `test_memory_budget.py`, and `MemoryCheckTest.FurtherMicrobatchesNeedNoFurtherMemory`.

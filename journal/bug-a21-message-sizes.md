@@ -9,8 +9,30 @@
 **Fix.** The state digests of a batch take at most half of a frame. A worker refuses settings that retain more than 1,500 checkpoints per
 stage, at its first start and at a restart that raises them. Cost: such settings worked until the run had about 3,000.
 
-**Still open.** Pins, a fork that extends the run, and a directory of an earlier release can still exceed the limit. Below it, a step's
-CPU time grows with the checkpoints: a tiny model on loaded cores went from 16 to 2 steps per second at 1,000. Reporting only the newest checkpoints is no fix, because the copy planner repairs and mirrors every
+**Second fix.** Pins, a fork that extends the run, and a directory of an earlier release can exceed that limit. Only a compressed delta must now fit a frame; its message may have 4 MiB.
+That alone was the failure described below: each of 4,000 verifications at a start changed the inventory, and the leader decoded them all. An inventory of over 256 checkpoints is now
+built at most once per 0.1 ms for each further one, and so is a leader's view of it.
+
+Snapshots on one machine got their copy one per round, about one a second: a run with 4,000 such had not ended after 130 s. A leader of at least 256 states now orders up to 256 at once,
+with at most 4 million parameters together. On overloaded cores the workers then ended after about 70 s.
+
+**Third fix.** On slower cores that test still timed out after 180 s, and sessions were lost. A profile showed two causes, both on the event loop. Every disk job was
+followed by five scans of all checkpoints (about 30% of its time). And every inventory and leader round copied and compared the metrics of each checkpoint (about 50%). Those run at a
+fixed interval, so on a core that is three times slower they leave no time for the copies. `CheckpointTable` now has indexes by step, stage and verification, the search for
+expired files follows the inventory's interval, and the copies of a `StateInfo` share their metrics.
+
+| three workers, 4,000 snapshots, under `perf` on a loaded 2.1 GHz Xeon | seconds | user CPU seconds of each worker |
+| --- | --- | --- |
+| Before | 99 | 69, 42, 15 |
+| After | 16 | 7.5, 5.1, 0.8 |
+| After, without `perf`, all on 40% of one core | 138, no session lost | 27, 19, 6 |
+
+These are single runs, and the two changes were not timed separately. Leaving the metrics of old checkpoints out of the inventory would also shorten it. That was
+rejected because a copy's header is written from the leader's order, and `verify` compares the header with the state.
+
+**Still open.** By estimate, about 10,000 checkpoints of one stage on one worker still exceed a frame.
+Mirrors, and copies of states above 2 million parameters, are still made one per round. A step's
+CPU time grows with the checkpoints: before the third fix, a tiny model on loaded cores went from 16 to 2 steps per second at 1,000. Reporting only the newest checkpoints is no fix, because the copy planner repairs and mirrors every
 retained snapshot. It needs reports in parts, and a leader whose rounds do not visit every snapshot.
 
 **Tried and reverted.** Long deltas travelled in parts of 256 KiB. With 4,000 snapshots on overloaded cores, the run had still not
@@ -18,4 +40,4 @@ finished after 40 s, and sessions timed out. The leader's event loop spent its t
 inventories, mostly their metrics.
 
 **Tests.** `CommitUpdateTest.ABatchOfTheMostStagesFitsAFrame`; `test_retained_count.py`. `test_thousands_of_snapshots_do_not_stall_a_run`, whose
-directories already hold 4,000, is expected to fail.
+directories already hold 4,000.

@@ -35,4 +35,20 @@ so that extending a run does not change its code.
 the loss and the accuracy of the validation loss has to give there. A subspace misses it by the audit of its last validation if that is a large part of a short run.
 A boundary with given `bits`, or with whole bits only, has no reserve beyond what its rank leaves.
 
+**Decision.** That is a conflict of promises, and the requirements come before the manual. They promise the loss at 8x (B5), and name no validation traffic.
+That validation counts towards the ratio is the manual's addition (P98). The other ways out each give a wrong result, where this one costs only time on the link:
+fewer bits break B5, a coded validation reported 2.762 for a model of 2.694, and validating less than the user asked changes what the number means. So training
+keeps its bits, its own messages still meet the ratio, and every report must give the ratio that the link sees.
+
+**The reports, checked against the link's bytes.** `summary.json`, the progress line and `status` divide measured bytes, and were right. Four predictions were not:
+
+| report | error | fix |
+| --- | --- | --- |
+| `plan`'s `ratio` and `output_ratio` | Omitted validation, so it said 8.0 in every such case | It counts validation, and its audit if the next stage has two replicas |
+| The start line, with several ratios | Named the first boundary that misses its ratio | It names the one that misses it by most |
+| The start line of a subspace | Omitted the last validation, as the budget does, and said nothing | It counts every validation |
+| The start line of a fork | Spread the validation over the parent's steps too | It counts the fork's own steps |
+
+Predictions are now rounded down, so that 7.996 is not printed as 8.00.
+
 **Tests.** `test_validation_budget.py`, `test_standard_model_meets_its_ratio_with_validation_messages` and `LayoutTest.TheForwardBudgetIncludesValidation`.

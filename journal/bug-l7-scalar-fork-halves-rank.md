@@ -9,7 +9,7 @@
 **Fix.** The scalar quantizer does too, down to 2 bits. A fork whose ranks depend on that stores `fork_lowers_scalar_bits`,
 so stored forks keep their layout.
 
-**What remains.** The manual promises a loss within 1% after a doubled ratio (D4), which a model's measurement does not confirm. The parent has width 128 and
+**What remains.** The manual of 0.2.0 promised a loss within 1% after a doubled ratio (D4), which a model's measurement does not confirm. The parent has width 128 and
 4 stages, trains on the bytes of Python's standard library, and forks at step 100. Each cell is one seed's validation loss against the parent's.
 
 | fork | 4,096 tokens per step, after 60 steps | 16,384, after 30 |

@@ -21,3 +21,9 @@ a warning. The error of a disk whose store is not open now says that its log is 
 would have done the same, but the text also tells the reader of `status`.
 
 **Test.** `test_stop_through_a_stale_worker_names_no_step_while_the_other_disks_have_failed`, `test_stop_through_a_new_worker_names_no_step_while_logs_are_unread`, `test_stop_through_a_stale_worker_names_no_earlier_step`.
+
+## Peers that exit first
+
+On a loaded machine two of the tests printed a stale worker's own step. The reply took disk errors only from workers that were still reachable,
+and a busy disk makes the requester linger for longer than its peers. Killing the peers 0.1 to 0.25 s after the request gave the stale step in 4 of 4 runs;
+suspending the requester did not. `QueryServer` now records the errors at the request and before each session closes (`StopReplyTest`).

@@ -92,9 +92,10 @@ Each fixed or attempted bug has a file `bug-ID-*.md`, which also names the limit
 |F210|fixed|P74|After a fork, no command audits the events of earlier runs; after a migration, nor those of the current fork|
 |F211|fixed|P48, P92|F106 in a directory of release 0.3.1 whose `parents/` was removed|
 |F212|fixed|P72|A finished worker that meets a rival fork exits with 0, and names a site that no longer has the final step|
-|F213|open|P48|A worker that was restored from a backup before a fork counts in a paused fork's majority. Counting cannot detect it; docs/steering.md states the limit|
+|F213|fixed|P48|A worker that was restored from a backup before a fork counted in a paused fork's majority, so a second fork split the run|
 |F214|fixed|P154|A refused start migrates a forked directory of release 0.3.1|
 |F215|fixed|P154|A state directory that missed a rollback of release 0.3.1 migrates without pinning the abandoned steps, and retention deletes them|
+|F280|fixed|P154|A worker that missed a rollback of release 0.3.1, and migrates before it meets a worker that has it, does not pin the abandoned steps|
 |M1|fixed|P13|Workers exit 0 with the final step in one site if the other's disks are full. Releasing the first site loses the model|
 |M2|fixed|P13, P111|Without any fault, a small site's worker stores 8 stages instead of 3 and fills its disk, and M1 follows|
 |M3|fixed|P13|A site that was away at the end exits 0 without the final step, after the manual's own recovery|
@@ -161,15 +162,15 @@ Each fixed or attempted bug has a file `bug-ID-*.md`, which also names the limit
 |M203|fixed|P72|Workers exit 0 with the final step or a snapshot in one site, and such a snapshot is not always named|
 |M210|fixed|P72|A finished `launch` says "already finished" without refilling a wiped or stale site, or mirroring a pin that was added after the end|
 |M211|fixed|P15|A backup that spans the first `launch` of a `fork --output` copy is refused as a run of `train`|
-|M212|open|P72|The workers of a finished site, restarted alone after the other site was wiped, exit 0 and say that the final step is in both sites|
+|M212|fixed|P72|The workers of a finished site, restarted alone after the other site was wiped, exit 0 and say that the final step is in both sites|
 |M213|fixed|P15|A migrated log has no `commit_copies/`, so after one damaged byte `export` silently gives an earlier step|
 |A1|fixed|B4|A read error on one worker's token file makes every worker exit 1. Known: so do two unrelated transient errors of one microbatch|
 |A2|fixed|B4|One worker's hung token read, or hung compute thread, stalls the run without limit|
 |A3|fixed|B4, P27|A stage whose only replica is a guest is lost at a restart or a fork, and the run stalls for good|
 |A4|fixed|D9|One HTTP connection without the secret grows a worker's memory without bound|
-|A5|partly fixed|B4, P23|A worker with a slow network, or in a crash loop, stays the target of a stage's second copy, and commits stop|
-|A6|open|B4, B8|Known: a third replica behind a slow link takes the run from 18 commits per second to 0.2|
-|A7|partly fixed|B4, P105|Validation takes quadratic time in its microbatches (over 240 s at the allowed 16,384, against 1.2 s in `train`), and its assignment can exceed the message limit. Known: 16,384 training microbatches committed nothing in 140 s|
+|A5|fixed, and as decided below|B4, P23|A worker with a slow network, or in a crash loop, stays the target of a stage's second copy, and commits stop|
+|A6|fixed|B4, B8|Known: a third replica behind a slow link takes the run from 18 commits per second to 0.2|
+|A7|partly fixed|B4, P105|Validation no longer takes quadratic time in its microbatches. A step of 16,384 training microbatches remains slow: 41 s with a tiny model, against 12 s in `train`|
 |A8|fixed|P21, P26|A restarted worker exits 1 if one `--join` address now belongs to another run or has an old secret, and its peers are not up yet|
 |A9|fixed|D9|Idle connections to a proxy port of `launch` end the run|
 |A10|as decided below|P13|Known: a worker that was away at the end waits without limit. See "Promises that conflict"|
@@ -179,10 +180,39 @@ Each fixed or attempted bug has a file `bug-ID-*.md`, which also names the limit
 |A14|partly fixed|B4, B8|Known: a lost fork origin stalls until the earlier run's data returns; a suspended launcher blocks its workers; `ChooseHosting` cycles until a guard ends it; a worker at 10% speed halved the goodput in 2 of 6 runs|
 |A15|fixed|B4, P63|A path-MTU black hole on one replica stops the run without limit, and one silent connection stops it for 30 s instead of 1.5|
 |A16|fixed|P60|A `--join` host name with one address per machine isolates every worker|
-|A17|partly fixed|P108, P110|The memory estimate omits a step's messages, so a worker with the documented memory crashes. `--memory-mib` is exceeded twofold without a warning|
+|A17|fixed|P108, P110|The memory estimate omits a step's messages, so a worker with the documented memory crashes. `--memory-mib` is exceeded twofold without a warning|
+|A202|fixed|P110|With the defaults, the 1.3B job on 32 GiB gets no memory for activations, and is 1.7 times slower, without a notice|
+|A203|fixed|P111|The disk check asks for far more than the real peak, which is unknown. Its poll rebuilds every `StageEngine` every 5 s|
+|A201|fixed|P170|A stage that has lost all replicas stalls until an operator adds a worker, although a survivor could host it|
+|H220|fixed|P170|One faulty machine that is cut off takes over all stages and commits wrong steps, which end the run when it returns|
+|H230|fixed|P1|Steps commit unaudited while an auditor that no machine can replace is in a crash loop|
+|H231|fixed|P1, P170|Exactly half of the machines, such as one of two, take over without audits (the rest of H220)|
+|H232|fixed|P1, P170|Restarted workers that are cut off count only themselves, and so take over as a majority|
+|H233|fixed|P1, P163|A stage commits up to 16 unaudited steps while its withdrawn auditor returns, or while a minority's second machine catches up|
+|H271|open|P74|`verify` reports a divergence on a correct run if a replay that used a faulty worker's results is abandoned after the exclusion, as when a partition ends ([how it was found](independent-check-scale.md))|
+|H275|fixed|B4|Just after a takeover, all stages can return to step 0 for a moment, and a promoted standby then drops its only state. See bug-H275-summary-before-the-standby.md|
+|M270|fixed|P65, P241|`status` shows the workers of a relay site as `catching_up` for ever ([how it was found](independent-check-scale.md))|
+|M230|fixed|P13|A restart of a snapshot's holders at the end of a run leaves it in one site|
+|A230|fixed|P13|Two workers that were down at the end of a run repeat its steps|
+|A240|fixed|B4|On separate machines, the 1.3B job had not resumed 8.7 steps' time after the loss of a site, because it replayed every step. See bug-A240-large-standbys.md|
+|A290|fixed|B4|On 500 machines, the step that is open when a site is lost stays on the one or two workers that took each stage over. The simulated gap fell from 17 to 4.7 steps on 480 workers, which still misses the target of 3. See bug-A290-open-step.md|
+|A292|fixed|B4|On 192 machines, steps 5 and 6 can take 6 to 12 s instead of 3, because the gateways move to the new reserves. One clean pair of runs supports the fix. See bug-A292-moving-gateways.md|
+|H290|fixed|P9|After a late report, a step can commit on two disks of one site, although a second site has a current replica. See bug-H290-late-report.md|
+|A291|open|P111|After a takeover, a worker can hold 32 states where the disk check counts 27. `DiskUsageTest` has met that on two builds. See bug-a203-disk-check.md|
+|S290|open|P120|`plan` predicted 33 s per step for the 1.3B job on Zen 4 machines that take 52. It now times the tasks with the workers' threads, and predicts 25 s on Zen 5, where an earlier run on other machines took 29. No prediction and run have shared machines since. See where-the-time-goes.md|
+|A226|fixed|P170|After most workers have drained, the rest wait for a takeover as if they were cut off|
 |A18|fixed|B4, P116|Failed output ends the run: a closed terminal, a full log, or a moved `tensorboard/`. An unread pipe stops `commits.jsonl`, and commands whose output is lost exit 0|
 |A19|fixed|P22|An emptied worker leads before it has the log, which stops commits late in a run. A transfer that outlasts 8 steps restarts for ever, without an alert|
 |A20|fixed|B4, P23|Network probes saturate a link under 770 kbit/s. A worker with a slow network stays the relay of others|
+|A300|fixed|P160|After an exclusion, no drain committed, and a draining cluster waited for the excluded worker ([journal](draining.md))|
+|F301|fixed|P304|`SIGTERM` during a fork appended the fork's commits to the earlier run's `commits.jsonl`|
+|M302|fixed|P300|A worker said that it had drained although it could not read a pin that no other disk had ([journal](draining.md))|
+|A303|fixed|B4|An empty worker with an archive exits with `bad_function_call` if it fails to record a fork|
+|F304|fixed|P300|A fork ends a drain with "Interrupted", without the advice to keep the state directory|
+|M305|fixed|P300|A drain within 5 s of `pin` did not hand over an abandoned step ([journal](draining.md))|
+|F310|fixed|P132|A worker that restarted as a paused one saved a copy that its leader had ordered before. `test_other_workers_continue_without_a_paused_one` met that once on overloaded cores|
+|A311|fixed|B4|`launch` ended a finished run with status 1 if a worker that was started by hand still held its directory under `workers/`. `test_wall_clock_skew_and_jumps_affect_nothing` met that once|
+|A312|open|B4|In one trial on 192 machines, step 1 nearly stalled for 20 s beside a machine whose connections kept timing out. The cause is not known ([journal](where-the-time-goes.md))|
 |A21|partly fixed|P58, P103|Messages outgrow 1 MiB with thousands of snapshots, which stalls the run, or with 240 stages, which crashes the sender|
 |A22|fixed|P106, P17|`fork`, `train` and `worker` deadlock or exit if a thread cannot be created|
 |A23|fixed|P26|A restart on a nearly full disk caps a worker at three stages for good|
@@ -196,6 +226,14 @@ Each fixed or attempted bug has a file `bug-ID-*.md`, which also names the limit
 |A50|fixed|P26|Workers that retry their data start a new run on partly copied files|
 |A51|fixed|B4|After a fork, the run waits 10 minutes for a worker whose jobs are known to hang|
 |A60|fixed|B4|Closing the controlling terminal ends the process with `SIGHUP`|
+|S203|fixed|P161|Replaced machines keep `farpipe_healthy` at 0 for 24 hours, and `status` shows no speed until the first commits of a large job|
+|M223|fixed|P160|A drain does not hand over the pin of an abandoned run|
+|M224|fixed|P160|A worker that is cut off for a moment says "Drained" without a handover|
+|M225|fixed|P72|The end of a run counts the copies of a draining worker|
+|F221|fixed|B4|After a takeover of stage 0, every fork is refused for lack of the data|
+|F228|fixed|P161|A cut-off machine that has taken nothing over forks from its own old commit without `--fork-at`, which rolls the others back|
+|F222|fixed|P161|A cut-off side that has taken over forks from its own old commit without `--fork-at`, which rolls the others back|
+|A200|fixed|P160|`SIGTERM` ends a worker at once and saves nothing, so a spot machine's notice is unused|
 |A70|partly fixed|B4, P112|A fork freezes a worker whose disk hangs|
 |A71|fixed|B4, P12|With 1 s per checkpoint read, a restarted fork alternates with its replay and commits nothing|
 |A72|fixed|B8|A machine whose network has recovered regains its roles a second later for each peer whose probe had timed out|
@@ -204,7 +242,7 @@ Each fixed or attempted bug has a file `bug-ID-*.md`, which also names the limit
 |A91|fixed|P30, P1|A replica whose replay contradicts the commit log goes on to commit alone|
 |A100|fixed|B4|An empty replacement is refused the `[checkpoint]` settings that the run uses|
 |A113|fixed|P92|`evaluate` and `export` fail on a cluster whose steps are faster than a query|
-|A114|open|B4, P103|An empty worker joins with more retained checkpoints than the limit, and slows the run|
+|A114|fixed|B4, P103|An empty worker joins with more retained checkpoints than the limit, and slows the run|
 |S1|fixed|P66|After a restart, a run that cannot commit never becomes overdue, so the manual's paging rule never fires. A worker that waits for its data reports health|
 |S2|fixed|P67, P68|A restart or a fork forgets the workers that are down: with a dead site, `farpipe_healthy` is 1. A dead worker also vanishes if a live one has the same private address|
 |S3|fixed|P65|Known: an emptied worker reports old commits in the phase `training`, and a standby shows as `catching_up`. `fork` lists running workers as absent|
@@ -284,11 +322,12 @@ Each fixed or attempted bug has a file `bug-ID-*.md`, which also names the limit
 |T105|fixed|P94|SentencePiece data lacks an added token that only the settings list|
 |T200|fixed|P90|Initial weights lose their anchors after a resize, changed projectors are ignored, and transformers 5 trains them|
 |T201|fixed|P78|A URL names a local directory|
+|R261|fixed|P280|A live `fork` of a run with data in a bucket waits without output while the bucket is down|
 |T203|fixed|P78|`prepare` reads the deleted rows of a table with a transaction log|
 |T202|fixed|P150|`**` in a data pattern matches one level|
 |T206|fixed|P56|One more shard makes stage-0 workers fail, and a fork to it reads all data again|
 |T204|fixed|P81|After a gap in the added IDs, documents end with another token than the library reads|
-|T205|partly fixed|P94|llama.cpp adds a space to every prompt, and transformers calls large tokenizers incorrect. `qwen2` and `qwen3` exports with a trained tokenizer still need an option in llama.cpp|
+|T205|partly fixed|P94|llama.cpp adds a space to every prompt, and transformers calls large tokenizers incorrect. Fixed for every new tokenizer and for all `llama` exports. `qwen2` and `qwen3` exports with a tokenizer that an earlier release trained still need an option in llama.cpp, which `export` prints and puts into the directory. No export can avoid that, because llama.cpp's converter never writes the setting for them|
 |T207|fixed|P95|`export` fails on a new ext4 volume and without `rename`, and `prepare` on `lost+found`|
 |T210|fixed|P56|A fork that names one data setting also takes the files that were added to the others|
 |T211|fixed|P56|A run of an earlier release is refused if several sources gained files or after a fork of its validation data, and rereads its files after a fork that adds a pattern|
@@ -300,6 +339,7 @@ Each fixed or attempted bug has a file `bug-ID-*.md`, which also names the limit
 |T217|fixed|P94|A lone worker with `--join` that finishes within 2 s records neither its tokenizer nor its token files|
 |T208|fixed|P94|A subspace export has no base class, and cannot be resized|
 |S200|fixed|P120|`plan` leaves stages with one replica although machines exist, and does not say so|
+|S230|fixed|P120|`plan` takes a withdrawn site's replicas for second machines, and predicts a step below the limit after the loss of a site|
 |S201|fixed|P120|`plan --output` writes defaults that it did not decide, such as no validation|
 |H1|fixed|P6, P8|A stage whose replicas share a machine is never audited by another, and the solver makes such stages. Wrong steps commit|
 |H2|fixed|P8, P28|Two workers of one faulty machine outvote a healthy machine once either side is unreachable|
@@ -323,21 +363,40 @@ Each fixed or attempted bug has a file `bug-ID-*.md`, which also names the limit
 |H101|fixed|B4, P32|One machine's NaN in a projector update stalls the run, and then ends it|
 |H114|fixed|P1|The advice to roll back names too late a step if the faulty machine's first leader was replaced|
 |H210|fixed|P1|A faulty machine that committed steps alone, disagrees with a joiner and dies before the third result gets no `unaudited_commits` alert or advice|
-|H211|open|P1|If the directory of a faulty worker of release 0.3.1 is erased at the upgrade, the advice to roll back can name too late a step|
+|H211|fixed|P1|If the directory of a faulty worker of release 0.3.1 is erased at the upgrade, the advice to roll back can name too late a step|
+|H227|fixed|P1|A total with the wrong terms of a suspect commits if that suspect led its stage and dies before the third result|
+|H270|fixed|P1, P280|A last replica that learns of its peers' loss before the reserves commits up to 16 unaudited steps while they fetch the state|
+|H276|fixed|P27|`unmirrored_steps` omits a snapshot whose only file cannot be read at present, so the status allows retiring that machine. Found by seed 28 of `RandomMirrorTest`|
+|H277|fixed|P170|Half of the machines never take over if the greedy choice of auditors fills the only worker with room for a later stage. Found by seeds 112 and 258 of `--lost-sites`|
 |L1|fixed|B5|The defaults (Muon, subspace) lose 3.0 to 5.0% at widths 64 and 128 with a 4x feed-forward layer and a small vocabulary, without a notice|
 |L2|partly fixed|B5|Known: a standard model with few tokens per step. SmolLM2 loses 3.0% with 16,384 and 8% with 8,192|
 |L3|partly fixed|B5|Known: a standard model from scratch at width 128 loses 3.3 to 5.2%, in part without a notice|
 |L4|open|B5|Known: AdamW on `fenmark` loses 5.5% in 400 steps|
-|L5|partly fixed|P98|A standard model's validation messages are plain bf16 and are not counted: 8.23 reported, 5.35 on the link. Fixed unless the reserve would break the loss promise|
+|L5|fixed, and as decided below|P98|A standard model's validation messages are plain bf16 and are not counted: 8.23 reported, 5.35 on the link. Every report now counts them, and the budget does unless that would break the loss promise. See "Promises that conflict"|
 |L6|fixed|P97|Unmeasured settings give no notice: `backward_bits = 0.25` loses 45%. Known: neither does the 1.3B job|
 |L7|partly fixed|P47, D4|With the scalar quantizer, a fork that doubles the ratio halves the rank, and the loss rises by 39%. The rank is fixed; a doubled ratio can still cost over 1%|
 |L8|fixed|P101|Below 1 bit, the gradient's noise grows at every boundary until the sum overflows, and the error blames the learning rate|
 |L99|fixed|P47|A fork that sets `compression.bits`, or has far fewer tokens per step, changes the rank without a notice|
+|R250|fixed|P289|A side branch, or a run with an incomplete pin, never completes its archive|
+|R251|fixed|P284|A damaged input in the archive is never uploaded again|
+|R252|fixed|P285|A restart without `archive_keep_snapshots` deletes older archived snapshots|
+|R253|fixed|P285|A fork of a copied directory takes over the original's archive|
+|R254|fixed|P290|Retention deletes archived steps before their command has run|
+|R255|fixed|P286|A restore undoes a rollback whose record is missing from the archive|
+|R256|fixed|P286|A lost stage is not taken from the archive if its replay cannot begin, or in `train`|
+|R257|fixed|P285|A side branch takes over the archive of a run that has made the same fork|
+|R258|fixed|P286|An old disk and an outage of the archive at the start undo an archived rollback|
+|R259|documented|P283|While a fork's origin has not arrived, the archive's readers need `--step`. The error lists the steps ([check](independent-check-archive.md))|
+|R260|fixed|P288|A finished run never exits while the upload of one state keeps failing|
+|R300|fixed|P39, P286|`pin` does not say whether the archive has the pin. One that was made during an outage is lost with all disks|
+|R301|fixed|P286|Workers follow a fork of a directory that was restored from their archive, and delete their steps after its origin|
+|S306|open|P92|`export` by directory without `--step` can fail while a fork abandons the step that it has selected. Repeating the command succeeds ([check](independent-check-0.4.0.md))|
+|A307|open|P27|The empty replacement of an excluded worker is refused under the old name if it restores from the archive first. A new name works, as the error says. It has no test ([check](independent-check-0.4.0.md))|
 |L200|fixed|P101|Standard models of width 64 with at most 1,024 tokens per step overflow their gradients|
 
 ## Promises that conflict
 
-These cannot all hold, so they are decided here: the brief comes before the manual, and a right result before progress. Give the argument in the
+These cannot all hold, so they are decided here: the requirements come before the manual, and a right result before progress. Give the argument in the
 bug's journal file, and make the manual agree. Their scripts may go on failing. Any other weakening of a promise is no fix.
 
 |row|conflict|decision|
@@ -345,4 +404,6 @@ bug's journal file, and make the manual agree. Their scripts may go on failing. 
 |M16|P7 wants a second copy while a second machine is reachable, and B4 wants progress when that machine's disk is full|Keep committing, as when that machine is down, since those steps can be recomputed. `status` raises an error for as long as a commit has one copy, and the run does not finish like that|
 |H10|P1 wants an audit, and B4 wants a stage's only current replica to go on. Alone, a faulty machine cannot be told from a healthy one|Go on; the fix of H1 makes that rare. If that machine is excluded later, `status` names the steps that it committed alone, and the rollback. The README's "whatever fails" names this limit, and that audits are a sample|
 |H8|The survivor of an exclusion may be faulty too, and B4 wants it to go on|An exclusion clears a suspect only if no other machine can audit it. A lone suspect whose opponent was not excluded still stalls (journal/disputes.md)|
-|A10|A worker that was away cannot tell the end of the run from an outage, once all others have exited|It keeps waiting, and says why|
+|A10|A worker that was away cannot tell the end of the run from an outage, once all others have exited|It keeps waiting, and says why. Two running machines that were cut off cannot tell it from the loss of the other sites either, and P170 has them continue, with audits ([journal](audits-and-takeovers.md))|
+|A5|B4 wants progress despite a replica in a crash loop, and P1 wants its audit if no other machine has the memory|Commits wait, as in 0.3.1. Stopping that worker lets the stage go on alone, as H10 says|
+|L5|P98 wants the forward ratio to hold with bf16 validation messages, and B5 wants the loss within 3%. Above about 1.2 validation microbatches per 100, the bits that are left cannot do both|Training keeps the bits that B5 needs, and its own messages meet the ratio. The start line, `plan`, `status` and `summary.json` give the lower ratio that the link sees, and the start line says how to meet the target|

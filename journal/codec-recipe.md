@@ -149,3 +149,18 @@ is the default at every ratio. (The two RVQ runs were repeated after a fix to th
 Two settings outside the codec cost more at half width than the smaller trials in `update-delay.md`
 and `gradient-sums.md` suggest: the update delay costs 8.3% at 8x and 10.4% uncompressed, and 4-bit
 gradient sums cost 2.9%.
+
+## Defaults in 0.4.0
+
+Setting `rank`, `bits`, a quantizer other than `transform`, `anchor_rank`, `anchor_learning_rate` or `calibration_steps`
+selects the subspace method, unless you set `standard_model`. Do not use that method for other trained weights, where it
+costs over 10% of loss.
+
+The anchors are parameters that an uncompressed model does not have. They add 36% to the 20M model and 9% to the 1.3B
+model. Their size is capped, so a large vocabulary would make them too narrow, and such a run is a standard model.
+
+| key | default | meaning |
+| --- | --- | --- |
+| `anchor_rank` | up to `hidden_size / 2`, or all of a `hidden_size` of 64 to 127 with Muon | The columns of an anchor table |
+| `high_rank` | true for a subspace with `hidden_size` below 256 | Up to 8x, derives the rank for 4 bits per value: half the width at 8x |
+| `fold_bases` | true for a subspace with `hidden_size` from 512, 65,536 tokens per step, and 1,024 and `hidden_size` per microbatch | Saves 14% of a `fenmark` middle stage's time by multiplying the bases of each subspace of up to half the width into the neighbouring weights. It changes only the rounding |

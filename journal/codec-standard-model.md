@@ -105,3 +105,9 @@ which only the next stage could apply. Even the best variant is far behind a sta
 
 A standard model's step is 13 to 25% longer than the subspace method's, against a target of 10% (`measurements-0.3.0.md`). It has 2.7 times the values to multiply and code, and adds a dense
 term of 2,048 rows per microbatch; the shares were not profiled. Those runs used a build with `-O1` outside the numeric code.
+
+## Behaviour in 0.4.0
+
+In a standard model, `A` is a rotation of full rank, and the offsets are running means that both sides share. It follows
+as many principal axes as 5% of a step's bytes can describe, and the means take at most 4%, so a small step keeps nearly
+the bits per value of a large one. Rounding shrinks small activations, so each message also carries gains that undo it.

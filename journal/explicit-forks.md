@@ -46,3 +46,15 @@ with another's `data.validation`.
 
 A start first identified its data by the directory's largest list of files. A copy from before a growth has the later run's list but not that run,
 and so refused its own data. `IdentifyData` now also searches for the data of each run of the history.
+
+## Details that the manual omits
+
+- `fork` waits up to 20 s for the workers to rejoin. In a partition, it takes an address on each side. A worker that cannot run the fork says why, and waits for a later one.
+- A step number names the commit that the current run retains, or else the only pinned one. For `pin`, it names an abandoned step only if there is exactly one,
+  and the current run has not reached that step or, with `--remove`, has no pin of it.
+- `pin` warns if a holder has not answered within 10 s. It fails if no worker answers, or if all do and some stage of the step is gone. On stopped workers'
+  directories, one of which must store the step, it writes the pin to each, and the workers tell the others at their next start.
+- A fork to `bf16` selects the exact backward pass, and one to AdamW selects `bf16`, unless it gives those settings.
+- A fork that moves layers holds at most three states in memory. If its origin and all later checkpoints of a stage are lost, the source must be forked again.
+- `stop` names the workers that may still be running. It fails if those that it reaches have not joined a run, or switch to a fork first. During a start it waits for
+  the workers to read their logs, and names no step if that takes too long. `fork` fails while a stop is in progress.

@@ -103,3 +103,19 @@ The two builds differ from step 1 on, each with its own defaults.
 - `benchmarks/thread_scaling.py large --threads 24 --steps 2 --repeats 1`: one attempt on a second Zen 3 machine reached its 280 s timeout
   while the one-thread runs were in step 2, and gave no figure.
 - Zen 5, and `fenmark-linkbound` against 0.1.0.
+
+## What the fixes of release 0.3.1 cost
+
+- `fenmark` under `launch` on 32 cores, for 6 steps with the start-up, had 9,427, 6,329 and 6,101 tokens/s. Release 0.3.0, in alternating runs,
+  had 9,926, 7,022 and 5,373. The medians' ratio is 0.90. The host was contended except in the first pair, whose ratio is 0.95.
+- A run ends later by the further copies, and by 15 s if a site is away. Mirrors may take a third of a saturated disk's writes.
+- The disk checks of a start and of a fork, and the memory estimate, ask for more.
+- `fork` returns once the workers have rejoined, within 20 s. `worker --fork-at` first waits 5 s, and for a worker of every stage.
+  If a stage has only guests or new workers, it waits for most known workers, also in a moved directory; `farpipe fork` ends that wait.
+- A start reads the log twice, and the part after a fork twice more. It retries an unreadable file for 10 s. Logging several steps at once takes two more `fsync` calls.
+- A divergence is reported at least 5 s later. An exclusion costs up to one commit interval. A stage whose replicas share a machine gets one more.
+- Each checkpoint is hashed once more as it is saved, and a worker keeps 32 bytes per step in memory. `launch` reads a finished run's final step.
+- A restart on one machine waits up to 5 s for a `--join` address that is down. A slow guest stays while its stage needs it for redundancy.
+- `prepare` reads chats twice. `generate` needs Python's `tokenizers` for a SentencePiece prompt with special tokens.
+- A stage with two machines computes and receives validation twice, which `plan` does not count. A narrow subspace's boundary computes a third more.
+- A replica may stay idle for two minutes after a crash loop.

@@ -61,3 +61,22 @@ zstd saves 9% (0.32 MB) for about 5 ms of coding and decoding, so it pays below 
 vectors looked responsible. Taking them from the block cache did not lower the count (7,700), and
 encoding was slower in all three alternating runs (2.5-3.4 ms against 2.0-2.5 ms). A fault profile
 showed them spread over every kernel, from cache evictions in a run with one microbatch. Reverted.
+
+## Format
+
+Replicas exchange the exact total of a set of microbatches. It has a checksum (16 bytes), the format
+version (u32, now 3), the header's size (u32), a MessagePack header, and the blocks. The header has
+the run, stage, step, shard, microbatch set, loss, boundary digests, each block's size, and the sum of the values and the loss modulo 2^64, which checks merges. On the wire, it follows its
+provenance (a u32 checksum, the contributors' audited microbatches and two digests).
+
+Values are 64-bit integers in units of 2^-48. The rows of all gradients and codec terms form one
+list, cut into blocks of about 32,768 values, or of a sixth of the list if that is less. Each group of `optimizer.clip_group_parameters` is a segment of whole blocks.
+Segment 0 is the last one, and includes the terms. Shard i of n has the blocks whose index in their segment is i modulo n,
+and only shard 0 of segment 0 has the loss, the boundary digests and the audited microbatches. A block of zeros is empty. Any other block has:
+
+| part | content |
+| --- | --- |
+| sizes | The high stream's plain size and its stored size (u32 each). If they differ, it is a zstd frame |
+| high stream | For each row, `shift` and `width` (u8 each): bits `shift` to `shift + width - 1` hold all its values in two's complement. Then for each row with `width` > 0, the top 8 of those bits of each value |
+| low stream | For each row, the remaining bits in planes of up to 8 bits, lowest first, packed in groups of 8 values |
+| padding | 8 zero bytes |

@@ -33,7 +33,8 @@ Every run was faster than the one before it, so the difference is drift, and no 
 ## Open leads
 
 - Three simulator tests each failed once on an intermediate build, and passed on the next without a fix: `AnAuditDoesNotWaitForAReplicaThatKeepsRestarting`,
-  the heap bound of `SessionsAndTheMedianControlTrafficDoNotGrowWithTheCluster`, and `RandomMirrorTest/2`. The causes are unknown.
+  the heap bound of `SessionsAndTheMedianControlTrafficDoNotGrowWithTheCluster`, and `RandomMirrorTest/2`. The last was [M230](bug-m24-short-outage-at-the-end.md). The causes of the others are unknown: the first now has 33 to 100
+  commits in 16 seeds, against its bound of 8, and the heap grows by 69 kB, against 97.
 - A writer does not repair a damaged segment from `commit_copies/`, which overlaps with `commits.backup`. Each append lists that directory,
   which has one file per 256 steps.
 - `history_reference.py` ignores `/metrics` when it chooses how far to train.

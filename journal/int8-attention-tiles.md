@@ -57,9 +57,29 @@ Medians of the ratios of alternating runs against release 0.2.0, on Zen 5. AVX2 
 The best times are 1.05 and 2.7 ms, 73% of the limit. With the other kernels' changes and the codec's error diffusion, a middle stage's microbatch was 1.10x in each of three paired
 series, and 1.29x with AVX2. The target of 1.2x on Zen 5 is missed: attention alone would have to reach about 90% of its limit.
 
+## Later changes that keep the bits
+
+Paired medians of two processes that take turns on one loaded core, over 16 trained heads of 2,048 tokens. AVX2 is again emulated on Zen 5.
+
+| change | gain by itself | kept |
+| --- | --- | --- |
+| AVX2: adding runs of weights times values in 16 bits | Forward 2 to 5%, and 7% at 128 features. Sampled backward 0 to 3% | yes |
+| Listing those rows with a table instead of a loop over bits | Forward 1% (included above) | yes |
+| AVX2: skipping the masked strips of diagonal squares | Forward 0.6%. With the next row, sampled backward 3% | yes |
+| AVX2: the exponentials between the products | Sampled backward 1 to 2%. Forward 0 to 5% slower | backward only |
+| Hiding the rows' addresses from GCC, which spilled them to vector registers; unrolled prefetches | Forward 0.8%, sampled backward 2%. On AVX2 under 1% | yes |
+| Rotary embedding with the rows in the inner loop | 14 to 12 us per head at best, within the noise on AVX2 | yes |
+
+VPMADDUBSW and VPMADDWD share the two multipliers, and the second only widens. A 16-bit sum cannot overflow while its weights add up to at most 255. Runs of 2, 4, 8 and 16 words allow that
+for 90, 69, 49 and 31% of the pairs of a query and a square in SmolLM2, but for only 75, 45, 25 and 15% of the tiles of four queries. So the rows are sorted by their longest run.
+Wrong guess: 28% of that product, from the multipliers' count. It gained 14 to 23%, by the forward pass's best times; a run of two words saves no instruction, and this host's cores are shared.
+The products over features cannot do the same: by Cauchy-Schwarz, only runs of two words are nearly safe, and cancelling the bytes' offset then costs what they save (computed).
+
+The quantization of a head takes 21 us, whether its rows are in L2 or in memory, so prefetching across heads would gain nothing.
+
 ## Not built
 
 - **Storing queries, keys and values in int8.** Repeating their quantization in the backward pass takes 0.8% of a microbatch (profile). The change to bf16 and the decoding of single tokens need the
-  bf16 rows, and the gradients reuse their memory, so the int8 rows would be stored in addition. Fusing the quantization with rotary would save only one read of the bf16 rows.
+  bf16 rows, and the gradients reuse their memory, so the int8 rows would be stored in addition. Fusing the quantization with rotary would save only one read of the bf16 rows. [A later trial](sampled-attention.md#speed) confirmed this.
 - **Storing the forward pass's weights** would save one product of seven, but takes 17 MB per layer and microbatch, quadratic in the length.
 - **Skipping the masked half of diagonal squares:** 1% of attention (computed), because only the products over features can skip it.

@@ -71,3 +71,10 @@ exceeds the running phase. The same workers then ran at 0.29 and 0.48; their eve
   signalled first.
 
 The run was not repeated after these changes, so no launch of 300 workers has been seen to commit.
+
+## Details that the manual omits
+
+- If only removed workers have the last commit, `launch` copies it to the others. It refuses to start if those lag by more than 8 steps.
+- While the launcher is suspended, the workers continue, unless it has a fault schedule. Its proxy serves only its own workers.
+- The end of one fault leaves the others on that worker in effect. Of several speeds or disk delays, the one that started last applies, but `hang_disk` comes before `slow_disk`.
+  A worker that still drains at the end of a `drain` fault is killed.

@@ -257,3 +257,20 @@ until the acknowledgement:
 
 So the cost is slow start, on connections that are new because a shard's roots change with the shares. Rounding the shares to three levels did not keep the roots: with 48 replicas per stage,
 92% of the crossings were still on new connections. Coding and hashing are not the cause: a shard's merge took 3 to 30 ms in most jobs. The second hash of a received sum was left.
+
+## The rules in 0.4.0
+
+Workers connect directly, and the kernel's BBR sets the rates. A sender always sends the chunk that the pipeline needs
+first. Many connections would overload a slow link, so such a link carries all objects on one connection, between a
+**gateway** worker at each end. A link is slow if its rate in `cluster.links`, or else its measured rate, is under
+100 Mbit/s. A link without an entry also has gateways during the first step. A worker whose own network is slow loses its
+roles and its work until it recovers.
+
+In a large cluster, activations and gradients also cross a configured link of 100 to 560 Mbit/s between gateways, one pair per 70 Mbit/s. They are chosen by name, and the coordinator keeps shares off them.
+The pairs of replicas change from step to step, and a new connection would spend five round trips in slow start. Sums and states stay direct.
+
+A site that hosts no stage gives a slow link a **detour**, if `cluster.links` has all three links and the two further ones have at least half of its rate. A message that the link
+does not take at once passes the gateways of that **relay site**, in a stream of its own. The coordinator gives such a site no stage while every stage has a home worker.
+A detour that is measured as slower than that is not used for 20 minutes.
+
+A worker with 8 threads or more encrypts, sends and receives objects on up to 6 **network threads**. The protocol stays on one thread.

@@ -11,11 +11,26 @@ The sizes and seeds were fixed before any compressed run of their row had ended.
 
 A variant of L4 counts only if it halves the gap in both seeds. The seeds' uncompressed runs already differ by 5%, so less would be noise.
 
-## Not run: width 1,024
+## Width 1,024
 
-One pair at width 1,024: 8 stages of one layer, 16 heads, an intermediate size of 2,816, a vocabulary of 32,000, Muon at its default rate, seed 1, and 400 steps of
-131,072 tokens, validated on 128 microbatches. The reference has `compression.ratio = 1`, `optimizer.gradient_bits = 12` and `training.precision = "bf16"`.
-At this vocabulary the default method is the subspace method, with anchors of rank 128.
+The first plan was 400 steps of 131,072 tokens, which costs about 105 core-hours. Twelve were available, so these sizes were fixed after three trial steps that measured only time:
 
-The products of a token take about 910 MFLOP: 6 x 136M parameters, and 100 for attention. `fenmark` has 160, and takes 6 core-hours in int8 and up to 13 in bf16
-for as many tokens. So the pair costs about 35 + 70 core-hours, or 3.3 hours on 32 cores. Until it has run, `plan` gives no estimate above width 576.
+- 8 stages of one layer, 16 heads, an intermediate size of 2,816 and a vocabulary of 32,000: 168M parameters. Muon at 0.02, seed 1.
+- 250 steps of 8 x 2,048 tokens, which is half an epoch of a corpus of 8.3M tokens. One validation of 20 microbatches, which is `fenmark`'s share of 1%.
+- `wide` is exact and uncompressed: bf16, `optimizer.gradient_bits = 12` and Newton-Schulz version 1.
+- `wide_8x` has the defaults. At this width and vocabulary that is a standard model, not a subspace as the first plan assumed. The backward pass is set to
+  sampled, because so small a step would default to exact, and the real step does not.
+- `wide_8x_subspace` has `compression.anchor_rank = 256`, the quarter of the width that the 1.3B job has. It was added when the others' training losses up to step 50 were known.
+
+From width 577 to 1,024, `plan` is to print the higher of its formula and the measured gap of the method, in proportion to the compressed boundaries.
+
+This leaves unproven: any other seed, and seeds differ by about a point; the real step of 131,072 tokens, which leaves more bits for the values and turns folding on;
+a run that is past its steep phase, since this one has 0.02 tokens per parameter; and width 2,048.
+
+| run | ratio | validation loss | gap | CPU seconds |
+| --- | --- | --- | --- | --- |
+| `wide` | 1.0 | 3.2106 |  | 13937 |
+| `wide_8x` | 8.21 | 3.2178 | +0.2% | 11509 |
+| `wide_8x_subspace` | 8.21 | 3.2843 | +2.3% | 7832 |
+
+`corpus32000_8m` is 8.3M tokens of the English benchmark text, with a trained tokenizer of 32,000 pieces. Its exact command was not recorded.

@@ -21,3 +21,13 @@ the real `prometheus_client` and TensorBoard.
   from before the last commit no longer names a wait.
 - The ratio cannot be computed from byte counters and commits, because steps overlap and workers restart. Workers now report how many
   tasks they ran, beside the bytes.
+
+## Details that the manual omits
+
+- Progress lines wait for a blocked stream until 10,000 are queued, or until 2 s after the run's end. A report that cannot be written is completed later, and `tensorboard/`
+  is created again if it was moved. `train` and `launch` exit with status 1 if `commits.jsonl` is still incomplete at their end.
+- `epochs` counts the tokens read from the current sources, over their total size. A restarted worker remembers the usual interval between commits.
+- `new_run` is empty once the answering worker has restarted, or has met a worker that stored the run earlier. `site_losses` is empty in one site, or while a stage `is_stale`.
+- `straggler` ends at 80% of the usual speed. `archive_behind` begins once the archive has lacked a snapshot for 5 s and a later one is committed.
+  `unaudited_commits` lasts until a rollback has left those steps behind. A fork that changes the data resets the level of `loss_creep` and `boundary_creep`.
+- `/readyz` ignores other workers' faults. On the port of `launch`, it covers every reachable worker.

@@ -137,3 +137,68 @@ its update took either 323 or 430 ms. It now averages 6 s, and counts only the c
 
 In the same traces, a throttled worker's tasks took 1.10 to 1.18 times as long as speed 0.3 implies, 0.99 to 1.18 at 0.5, and 1.01 to 1.11 at 0.7. Most of that is CPU time, probably for cold caches. It accounts for up to 13 points of the misses on seeds 102 and 103.
 A slow machine has no such cost, so `plan` does not model it. After those two misses, the script got a second prediction with the factor 1 + 0.18 (1 - speed), fitted on the traces and then run on seeds 201 to 204. Seed 205 was stopped after three steps for lack of time.
+
+## Behaviour and limits in 0.4.0
+
+The prediction gives the step time, the bottleneck, each state's size, the traffic on each link, the disk writes, the
+estimated cost in loss, and the effect of losing each site, with the memory and the token files that its takeover needs. A proposal divides the layers among the stages and assigns the
+machines. As many stages as possible get two machines, even if fewer would be faster. `plan` names the stages that have only
+one, and the machines that it leaves out. Where slow links limit the step, it may give a site's machines no stage, so that they relay for the other two (`relay_workers`).
+Start those without `--stage`, and give every worker the `cluster.links`. It keeps the number of stages, and keeps your own placement if that simulates faster
+and has no more stages with one current replica. It also names the stages whose replicas the links cannot keep current. A run that starts from a subspace export also keeps its `layers_per_stage`, and a
+boundary without a trained projector is proposed uncompressed.
+
+`--output` writes the settings that you gave, with the proposed layers, cluster and ratios. All others stay unset, so you can
+add `[data]` later.
+
+`plan` times the tasks of a one-layer model, and ranks placements with a formula. It then runs the workers' own protocol in the
+simulator for up to 16 steps, with those task times, the sizes of the real messages, sums and
+states, the workers' memory budget, and the protocol's CPU time. The predicted step is the mean of the later half.
+
+The simulation has at most about 96 workers, 1,536 forward passes per step and 2 million events. A larger job is simulated on a
+sample, whose result corrects the formula. If four steps do not fit, `plan` says so and prints the formula's time.
+
+| job | profile | simulation, on one core |
+| --- | --- | --- |
+| `fenmark` | 13 s | 9 s |
+| 96 to 1,000 workers | 13 s | About a minute |
+| 1.3B shapes on 24 workers | About 90 s | 15 to 55 s |
+
+On up to 24 machines, the predicted step has been within 15% of the measured one when `plan` was given
+each machine's real speed.
+
+- It assumes that no machine fails, and that several threads reach 80% of their separate speeds. With `--teraflops`, they reach all of it.
+- Give `--lan-mbit-per-second` if a site's network is slower than 10 Gbit/s. At 1.3B, 600 Mbit/s add a tenth to the step.
+- It assumes that each machine's speed varies by up to 35%, as on shared hosts. Dedicated machines can be about 10% faster.
+- Give each link the rate that TCP delivers on it, which is about 85% of a lossy link's nominal rate.
+- It predicts the steady step. The first five steps of a large cluster are slower.
+- A sample misses costs that only the whole cluster has. With far more workers than microbatches, the step can be a third too short.
+- A proposal is chosen without regard to memory. Its prediction includes it, and `plan` fails if the stages do not fit. At 1.3B, `--network-cpu-ms-per-megabyte 30` once predicted over twice the measured step.
+- It is least certain, by 20% or more, when a stage is spread over sites whose link is full.
+
+## A prediction for a 1.3B model
+
+These are not measurements, and farpipe has no GPU kernels. The CPU rows have the task times of release 0.3.1. The job has 24 layers of width 2048, and `fenmark`'s 24 machines, links and
+batch. A full-speed machine is either a GPU that sustains 150 TFLOP/s, or 32 Zen 5 cores.
+
+```sh
+job=(--predict-only --disk-megabytes-per-second 2000 --set training.steps=100000 --set compression.ratio=8
+  --set model.vocab_size=32000 --set model.hidden_size=2048 --set model.intermediate_size=5504
+  --set model.num_attention_heads=16 --set 'model.layers_per_stage=[3,3,3,3,3,3,3,3]')
+farpipe plan configs/fenmark.toml "${job[@]}" --teraflops 150                # GPUs
+sed 's/speed = /threads = 32, speed = /' configs/fenmark.toml > cpus.toml
+farpipe plan cpus.toml "${job[@]}"                                           # CPUs; run it on such a machine
+```
+
+| machines | ratio | step, s | days for 100,000 steps | bottleneck | recovery of a lost site from snapshots, min |
+| --- | --- | --- | --- | --- | --- |
+| GPUs | 1 | 28 | 33 | A link, 23 s | 53 |
+| | 8 | 5.7 | 6.6 | A link, 2.8 s | 16 |
+| | 32 | 3.5 | 4.1 | The sums inside a site, 2.5 s | 12 |
+| CPUs | 1 | 30 | 35 | A link, 22 s | 56 |
+| | 8 | 13 | 15 | A site's cores, 6.1 s | 28 |
+| | 32 | 14 | 16 | A site's cores, 6.0 s | 29 |
+
+- A ratio above 8 gains nothing on CPUs. On GPUs, the one thread that sends and receives the sums of a worker with `threads` below 8 then limits the step.
+- Keep each stage in one site. With every stage in every site (`fenmark-spread.toml`), the sums fill the links, and a step takes 65 to 125 s at any ratio.
+- At ratio 8, all disks together write 26 TB a day with GPUs, and 12 TB with CPUs.

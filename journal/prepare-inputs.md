@@ -59,3 +59,23 @@ At 100 MB/s the single thread that parses JSON is probably the limit; that was n
 Rewriting a sample as users save files showed that a file without an extension was read as prose if a
 comment or a cut line came first. Any of the first four lines now counts. A text file that merely starts
 with JSON gets an error that names `--format`, which is better than training on braces.
+
+## Behaviour in 0.4.0
+
+| input | treatment |
+| --- | --- |
+| JSON Lines | The `text` field of each line is a document. A line may have up to 1 GiB |
+| Parquet | The `text` column of each row is a document |
+| JSON Lines or Parquet with `messages` | Each line or row is a chat |
+| Other UTF-8 text | The file is one document |
+| gzip, zstd | The content is decompressed first |
+| A directory | Every file below it is read, except hidden files, special files, `lost+found` and the `_` metadata beside the parts of a table. The summary counts those |
+| A Delta Lake, Iceberg, Hudi or Paimon table, a directory with `_spark_metadata` or Databricks' `_committed_*`, or any file in one | Refused, because its files include deleted rows. Write its current rows to another directory |
+| `-` | Standard input is read like a file, but cannot be Parquet |
+
+`--text-field` names another field or column. `--format text` or `--format jsonl` overrides the detection of the format.
+Line ends become LF, and byte order marks and empty documents are dropped.
+
+Invalid input is an error that names the file and the line. `--skip-bad-lines` skips and counts such lines instead. An
+empty JSON Lines file and a Git LFS pointer are invalid too. A compressed or Parquet file that is damaged, empty or not what
+its name says is always an error, because the amount of lost text is unknown.

@@ -36,3 +36,32 @@ its bytes. A state format setting would have done the same, and cost every user 
 the default, scalar and rvq codecs, no compression with `update_delay`, and two with initial weights, which 0.1.0 itself
 cannot export. Each is verified, exported, evaluated, and resumed to the digests that 0.1.0 computed. They were built
 before the first new setting, and guarded the changes of encoding, attention, precision and codec that followed.
+
+## Formats
+
+### Definition
+
+A run's definition is stored as one `table.key = value` line per setting, in a fixed order. The run ID is
+the hash of these lines and of the data's digest. A setting that is newer than release 0.1.0 has a *legacy
+value*, which gives the earlier behaviour. Its line is omitted at that value, so adding a setting changes
+no ID. Lines without a table say where the run starts:
+
+| line | content |
+| --- | --- |
+| `numerics_version` | A constant. Newer arithmetic is selected by settings |
+| `initial_weights` | The digest of `data.initial_weights`, if the run had them |
+| `initial_ranks` | The ranks of their subspaces, unless the settings give the same |
+| `adapts_initial_subspaces` | Whether the run resizes their anchor tables, and takes projectors that have no codec state |
+| `fork_step`, `fork_commit` | For a fork: the step and the digest of the commit that it starts from |
+| `fork_token_count`, `fork_data_position` | The tokens trained on, and those read or skipped, up to that commit |
+| `fork_mixture_position`, `fork_sources` | If a fork has changed the training data: the data position at that change, and `DIGEST:ORDER_KEY:TOKENS` for each source of the mixture and then for each earlier one. Each fork that added files to a source appends `/ORDER_KEY:TOKENS:SIZE` of the source before it, and `,START:COUNT` for each added range of tokens. Without them, the mixture has been read from position 0 |
+| `fork_moment_reset_step` | The step at which this fork or an ancestor changed from Muon to AdamW |
+| `fork_repacks_codec` | The fork changes the precision under `update_delay`, and applies it to its origin's codec versions too. Absent up to release 0.3.0 |
+| `fork_lowers_scalar_bits` | The scalar quantizer gives up bits to keep the parent's ranks. Absent up to release 0.3.0 |
+| `fork_keeps_ranks_with_bits` | The parent's ranks apply although `compression.bits` is set. Absent up to release 0.3.0 |
+| `fork_state_sizes`, `fork_ranks` | A bound on the size of each of that commit's states, and the ranks of its subspaces |
+
+In the formats below, a fork uses the ID of the original run, so its commit log continues its parent's. Only `run.json`,
+`summary.json` and `runs/` have the fork's own ID. A run's **line** is the sequence of commits that leads to it.
+
+Definitions and records use the [canonical encoding](../docs/formats.md#canonical-encoding).

@@ -65,3 +65,45 @@ A later start that meets nobody trusts the marker again.
 so after a kill at any of 8 tried renames, `state/` had none, and the first `train` deleted the abandoned final step. A worker that was away is the same case.
 Now every run before the last of the given history is pinned. A record does not say which release forked, so `fork` migrates before it adds its own run.
 A worker that is upgraded only after a fork of this release keeps a few steps more than it must; `pin --remove` frees them.
+
+## The files of a run
+
+Each run of a history has the directory `runs/INDEX-RUN_ID/`, in the output directory and in every state directory. INDEX counts from 0
+in the order of creation, and the last run is the current one. A repeated rollback has the ID of the abandoned one. No file moves between these directories.
+
+| path | content |
+| --- | --- |
+| `record.json` | `format_version` (2), `run_index`, `run_id`, `previous_run_id` (of INDEX - 1), `parent_index`, `fork_step`, the data's digest, paths and sources, the definition, `is_side_branch` if `fork --output` made it, `is_legacy_fork` if release 0.3.1 or earlier did, `is_from_archive` if this copy came from the archive, and a checksum. Writing it commits a fork. It never changes, except that a field which was unknown is filled in |
+| `record.backup.json` | A copy. A start repairs either from the other, and both from a peer, from another directory of the output, or from a checkpoint's definition |
+| `commits/FIRST_STEP.log` | The commit log from step 1: one record per step, 256 steps per file. A fork's first start copies the steps that it inherits |
+| `commit_copies/LAST_STEP.copy` | An unsynced, immutable copy of each file of the log. It supplies the records that an older backup has overwritten, and readers also take damaged records from it |
+| `commits/pending` | The records of an append of several steps, until it is complete. They count as part of the log |
+| `checkpoints/stepN-stageS-DIGEST.checkpoint` | One record, zero padding, then the state's canonical encoding. A step is in the directory of the run that computed it |
+| `finished` | Written at the end of the run, one per line: the run ID, the number of final checkpoints in this directory followed by the steps that could not be mirrored and, after `pins`, the names of the pins that were checked, and the sites that hold the final step. Release 0.3.0 wrote only the ID |
+| `commits.jsonl`, `summary.json`, `resolved_config.toml` | The run's reports, in a directory that has reports |
+| `events*.jsonl` | After a migration: the run's own event log, which a fork of an earlier release had ended |
+| `tensorboard/` | The run's whole event files, once a fork has followed it |
+
+The top-level `run.json`, `commits.jsonl`, `summary.json` and `tensorboard/` are views of the current run's line, which `fork` and every start rebuild.
+An event file of a fork has the suffix `.runINDEX`.
+
+So files of several moments can be combined, as by a backup that is copied over the directory, or one that is taken during a rollback:
+
+| the directory has | result |
+| --- | --- |
+| Records of runs 0 to N | Run N. Absent checkpoints and commits are fetched or replayed, as after damage |
+| Files of a run without its record, or a gap in the indices | An error that names the missing record, unless a peer or another directory of the output has it |
+| Two runs with one index | An error that names both. Move away the one that is not to be continued |
+
+## Earlier layouts
+
+Up to release 0.3.1, the current run's `commits/`, `checkpoints/` and `finished` were at the top level. `forks.json` listed the runs, `identity.json` and
+`run.backup.json` described an unforked one, and `parents/N/`, `pinned/N/` and `switch/N/` held files of run N. Release 0.2.0 named a pin `pins/STEP`.
+Every command reads these layouts. The first accepted start or `fork` migrates a directory; a worker does so when it joins its run or adopts a later fork:
+
+1. It links each checkpoint and log to its run's directory, copies the reports, and pins every step of `parents/`. Before a directory writes the record of a fork that release 0.3.1 or earlier made, it pins all its steps of earlier runs.
+2. It syncs, writes the records, and gives `metadata` format version 2. From then on, earlier releases refuse the directory.
+3. It removes the old names. Files that it does not know stay where they are.
+
+Each step can be repeated after a crash. A directory of an earlier release that mixes files from before and after a fork is refused,
+because its paths do not say which run a file belongs to.

@@ -41,3 +41,15 @@ dialled peers. Seed 191 of 200 started a second run. The flag now travels with t
 | One paused worker pauses the run | A forgotten option on one machine would stop a healthy cluster |
 | Paused workers lead their stages, and skip the jobs | Leaders would wait for them, and commits for their copies |
 | A paused worker hosts no stage, and reports its disk as unusable (chosen) | The commit rule and the copy planner need no new case. It still serves checkpoints. A wholly paused cluster has no leaders, so it mirrors no new pin until it runs again |
+
+## Details that the manual omits
+
+- A running worker answers for the members of its run, so a large cluster's workers need not all ask every address.
+- A worker that has met one of another release starts no new run, however long it waits.
+- A worker with a value that no run has exits with status 1 only once every `--join` address has answered, and a running worker has the same history.
+- With `--resume-only` and without `--join`, an empty worker exits with status 1.
+- A paused worker stays paused after a fork, never starts a new run, and only warns about settings that no run has, so its configuration may already be
+  that of the fork. Other workers fetch checkpoints from it but send it no copies, so a new pin is mirrored only among workers that are not paused.
+- A worker with `--join` and without `--stage` always retries its data. Data that appears late starts a new run only if the configuration names each file
+  without wildcards, and each has an llm.c or NumPy header.
+- `--advertise` defaults to `--listen`, with the host name in place of `0.0.0.0`. `--machine` defaults to the kernel's boot ID. A new run's secret needs 5 different characters.

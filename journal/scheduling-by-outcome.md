@@ -95,3 +95,19 @@ passes to the next leader through the replicas' reports. After an interruption t
 - `plan` still uses a formula, and agrees with the simulator within 30%, not 15%. The cluster (72, 32, 0.03) is 33% off and stays out of the test. The simulator has no time for the protocol itself, so it shows guests as cheaper than they are. Both [changed later](simulated-cpu-time.md).
 - The test of the wire ratio keeps its tolerance of 0.2%.
 - A choice of standby sites is tried again after 64 steps at the earliest, so a link that recovers is used late.
+
+## The rules in 0.4.0
+
+| decision | made by | rule |
+| --- | --- | --- |
+| Hosting | The coordinator | A worker hosts a guest stage if that gives the stage a second replica, or shortens the step by more than the replica costs |
+| Shares | The coordinator | Each stage is divided so that its last worker finishes as early as possible. A site whose sums cost more than its work saves becomes a standby. It does so without a trial if the configured rate of its link shows that |
+| Moves | The leader | During a step, microbatches move away from the worker that would finish last. In a stage with many replicas, they leave only one that is far behind its share |
+
+Guests are normally in their stage's site. If a step has four microbatches per stage, each site has one range of stages, and one is at least 12% less busy than its neighbour, in the first step, after a sudden slowdown or for four steps, it gets a guest of the
+neighbour's nearest stage. That **shared stage's** microbatches still cross the link once, and its exchange of sums replaces the standby's totals. The link must have 100 Mbit/s
+or more in `cluster.links`, and carry a sum in 8% of the step, or in a third of the time that the sharing saves. The guests leave when the exchanges take far longer than that rate allows.
+
+| key | default | meaning |
+| --- | --- | --- |
+| `rebalance_delay_ms` | 60000 | How long an unneeded guest stays. 0 turns takeovers, reserves and automatic standbys off, and allows guests on workers with a home stage only beside a suspect, or in place of a failed replica |

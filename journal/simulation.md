@@ -184,3 +184,54 @@ stays, announces its disk error and retries every second. The simulator no longe
 A leader also forgets a worker's disk error after 120 s. It never did, which in the 1.3B run sent every stage's copies to the one worker without a past error.
 
 After these changes, seeds 0 to 199,999 all pass: 3.7 million simulated seconds and 2.0 million commits, in about 8 core-hours.
+
+## The checks and their modes in 0.4.0
+
+`verify` checks a run's commit logs, checkpoints and event logs against the promises. It writes
+nothing, is safe on a run in progress, and exits with status 1 if it finds a violation. It also reads the pinned checkpoints
+of abandoned runs, and skips a directory that has not recorded the newest fork. A directory of another run, or of a
+rival fork, is a violation.
+
+The events of each earlier run are audited too, and their findings start with `run N:`. A missing or damaged log of abandoned steps
+gives only a note. `farpipe verify runs/main/workers/*/runs/0-*` checks run 0 alone, with all its commits and checkpoints.
+
+| promise | what is checked |
+| --- | --- |
+| 1. Whole steps | Every commit log is a hash chain from the run ID, and all logs, `commit` events and `commits.jsonl` agree. Every checkpoint has its digest, and is the committed state of its step. The states of a step have the committed parents and exchanged the same messages. No worker deleted a state before a later commit. With `--all-workers`, every stage of the last commit is on a disk |
+| 2. Codec versions | Each message was decoded with the version that encoded it, for the task that it was encoded for. Both directions of a boundary used one version in each step |
+| 3. Exactly once | The sums of each update are disjoint and cover all microbatches. Repeated tasks gave equal results |
+| 4. Progress | Each worker committed consecutive steps. The longest time between two commits is reported |
+
+Two different results of one task in a committed step are a violation. They are a note if only one worker differs, the step
+did not use its result, and no author of the used one was excluded. `verify` recomputes nothing, so it cannot tell which result
+is right. A line of `commits.jsonl` beyond the given commit logs is a violation only if no worker is missing.
+
+| part | faults |
+| --- | --- |
+| Process | Kills, drains, pauses, clock jumps, changes of speed, joins and departures |
+| Memory | Every seventh seed also runs with measurements that jump above and below the limit |
+| Disk | Power loss with torn writes; wiped, stale, damaged, full, failing and hung disks |
+| Network | Two-way, one-way and partial partitions; resets; damaged messages |
+| Hardware | A worker whose gradients, updates, messages, sums or rounding are wrong, also across forks. With `--faulty-machine`: up to three workers of one machine whose passes, updates, additions, records or validation are wrong, and which return with empty directories or new names |
+
+```sh
+make simulate                                               # 2,900 seeds
+build/tests/simulation/simulate --seed 1234 --trace         # every event of one seed
+build/tests/simulation/simulate --count 2000 --faulty-worker
+build/tests/simulation/simulate --count 2000 --faulty-machine
+build/tests/simulation/simulate --count 2000 --faulty-machine --divided-updates
+build/tests/simulation/simulate --count 2000 --segmented-updates
+build/tests/simulation/simulate --count 2000 --lost-sites   # takeovers, partitions and returns
+build/tests/simulation/simulate --site-loss-costs fenmark   # what they cost; also fenmark-1300m
+build/tests/simulation/simulate --scale 100 400             # large clusters
+build/tests/simulation/simulate --copies 8                  # fenmark with 8 copies of each worker
+tests/simulation/plant_bugs.py                              # shows that planted bugs are caught
+```
+
+`build/tests/simulation/starts/start_simulation_test` runs each worker's selection of its run. It starts stored, stale and
+wiped workers with random arguments and `--join` lists, under partitions and forks, and checks that no start changes a
+history or begins a second run. `--gtest_random_seed=N` selects 200 other seeds.
+
+The seed fixes the cluster and the random choices, but not the timing, so `make test` runs only the checker, on a stored
+record with planted errors. A stall of 45 s counts as a violation, so use idle cores. The reference keeps 1,000 steps, so
+a longer line can give a false violation.

@@ -84,11 +84,11 @@ These are the limits of 0.2.0 against earlier ones. [test-changes.md](test-chang
 | `plan` against the simulator | within 15% | within 30%, and one spread cluster (72, 32, 0.03) is no longer tested |
 | Peak sessions at start | 80 | 90 |
 | Control bytes per second of a leader, per replica | 900 | 1,000 |
-| Gap after a site's loss, link-bound | 3 later steps | 7 earlier steps; issue 11 asked for 3 |
+| Gap after a site's loss, link-bound | 3 later steps | 7 earlier steps; the target was 3 |
 | A slow site passes work on | from the step of the fault | from step 6 to step 7 |
 | `solver_test`: a site behind a slow link computes nothing | 0.3 bytes/s, any stage | 0.3 with large stages, 0.03 with small ones |
 | Wire ratios of two runs, end to end | equal | within 0.2% |
-| `pool_test`, which replaces `rebalancing_test` | issue 13 asks for 90% of the limit | 75%, and 40% on `fenmark-spread`; 1.35 steps with a fault; not run in sanitizer builds |
+| `pool_test`, which replaces `rebalancing_test` | the target is 90% of the limit | 75%, and 40% on `fenmark-spread`; 1.35 steps with a fault; not run in sanitizer builds |
 
 ## Limits
 

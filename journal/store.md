@@ -42,3 +42,42 @@ Opening still verifies the whole chain, one segment in memory at a time.
 - A checkpoint that fails with an I/O error is ignored but kept; only wrong bytes are deleted.
 - The event log has its own thread and drops lines when the disk is full or hung. The next line says so, which lets `verify` tell a
   disk fault from a removed line.
+
+## Files and their repair
+
+[Formats](../docs/formats.md#state-directory) lists the files that other programs may read. These are all of a state directory:
+
+| path | content |
+| --- | --- |
+| `audit_findings` | A second copy of `metadata`, written only if that has exclusions, suspects, or new unaudited steps or sites |
+| `metadata` | One record: the run ID and the worker's own metadata (known addresses, exclusions, suspects, the first unaudited step of each machine and run, guest stages, the other workers and whether they have left, the sites, hung and interrupted jobs) |
+| `commit_timing` | Text, for the status: a recent commit's step and Unix time, the usual seconds between commits, and the tokens per commit |
+| `runs/` | The commits and checkpoints of each run |
+| `checkpoints/` | Empty. It marks a state directory, also to earlier releases, which then read the version of `metadata` |
+| `pins/STEP-RUN-TAG` | An empty file; the checkpoints of that step in the line of the run with index RUN are never deleted. TAG has 16 hexadecimal digits; with `6d69677261746564`, that of a migration or of the steps that a fork from the archive abandons, the step is not mirrored. A second file with the suffix `.removed` ends the pin. Workers exchange both kinds and delete neither |
+| `restoring`, `archive_download/` | An empty file while a restore from the archive is unfinished, and the checkpoint that is being downloaded |
+| `archive_owner` | The directory's inode and path when it last used the archive. If both differ, it is a copy |
+| `secret_path` | The path of the worker's `--secret-file`, for `farpipe pin` |
+| `retention` | One line: the `commit_every`, `keep_last`, `snapshot_every` and `keep_snapshots` of the last start, the number of older snapshots that fit, and the final step |
+| `events.jsonl`, `events.1.jsonl` to `events.3.jsonl` | The event log, newest file first |
+| `legacy_event_run` | Written by a migration: the index of the run to which that log's lines without `run` belong, or -1 if it is unknown. Without it, they belong to run 0 |
+
+A worker holds an `flock` on the directory, and a shared one on `checkpoints/` while it deletes a checkpoint. Other files in it are left alone.
+
+A digest is `[high, low]`. The padding (under 4,096 bytes, for states of 1 MiB or more) aligns the state for direct I/O.
+
+Checkpoints and metadata are written to a `.tmp` file, which is synced and renamed. Commits are appended and synced. At its
+start, a worker deletes all `.tmp` files and verifies the others.
+
+| finding | action |
+| --- | --- |
+| An intact record of another run or a newer format version | Refuses to start, and changes nothing |
+| A damaged checkpoint | Moves it to `lost/`; the state is fetched again if it is needed |
+| A checkpoint that cannot be read (I/O error) | Keeps the file, and uses it again once it can be verified |
+| An incomplete last commit record | Cuts it off |
+| An I/O error in the commit log or the metadata | Reads again for 10 s, and then treats it as damage. An unreadable segment stays in `commits/` until its steps are written again |
+| Other damage to the commit log | Copies or links the file to `lost/`, and continues at the last intact record. A worker fetches the gap from its peers in the background. Workers and `train` also fill it from `commits.backup`. If no log or backup has a record, a new `commits.jsonl` ends before it, and `export`, `evaluate` and forks rebuild it from an older `commits.jsonl` and the checkpoints. `train` writes it back, and computes up to 100 steps again for a record without checkpoints |
+| A full or read-only disk, or another write error | Reports a disk error, and serves the checkpoints and the log |
+| A file with any other name | Ignores it. Only the user deletes such files, and those in `lost/` |
+| Damaged or unreadable metadata | Starts with `audit_findings`, or else with none |
+| A damaged top-level report, or a damaged digest in the last line of a run's `commits.jsonl` | Writes it again |

@@ -131,6 +131,8 @@ add noise. `test_pytorch_reference.py` is the test of the requirement that gradi
 | `test_reports_each_step_once_and_a_summary`, `test_summary_reports_the_ratio_and_the_link_limit_from_bytes_sent` (L5) | The expected ratio omits validation messages | It counts their tokens and bytes. The tolerances and the lower bound are the same | A model's review: accepted, as strict |
 | `test_adamw_trains_a_plain_llama_at_the_default_ratio`, `test_changing_the_ratio_keeps_the_loss_within_one_percent` (L5) | The reported ratio, which omitted validation, has a lower bound | The same quantity is computed from the summary's bytes. The ratio with validation is an expected failure in another test | A model's review: accepted, as strict |
 | `SafetyChecker`, `ListComponents` | One worker is faulty | `IsFaulty` covers all workers of the faulty machine, by a prefix of their names | A model's review: as strict while no healthy worker has that prefix |
+| `test_doubling_the_ratio_keeps_the_loss_within_one_percent` | Its first `train` counted as hung after 180 s. The test took 179 s on overloaded cores, and 44 s otherwise | After 720 s. It runs with no fault, and the assertion is unchanged | A model's review: as strict about the loss, which is all that it asserts. Only the detection of a hang in its first run is looser |
+| `test_a_worker_with_a_full_disk_follows_a_fork` | It forked an endless run at step 10, which retention deletes about 20 steps later. With a delay of up to 2 s after each wait, `fork` refused that step | The run keeps all snapshots. The fault and the assertions are unchanged | A model's review: as strict. The workers, the fault and the origin are the same, and step 10 had to be retained before too |
 | `test_ratios_follow_the_loss_budget`, and `run_trainer` in `test_availability.py` | `plan` (83 CPU seconds before the last fixes, 91 after) and a `train` of 4,000 steps counted as hung after 180 s, which failed on loaded cores | After 720 s. Neither command runs with a fault, and the assertions and the cluster's timeouts are unchanged | A model's review: accepted. It also applies to the reference trainer of the test with the most validation microbatches |
 | Barriers in `test_availability.py`, `test_forks.py` and `test_status_page.py` (S13) | `status` lists N workers | It lists N workers, all reachable, since it now also lists those that have not joined | A model's review: as strict |
 | `test_stop_ends_both_sides_of_a_partition`, its wait for the partition | The output directory's `status` names the cut. It timed out once, because that answer comes from the side that is ahead | A worker of the majority names it. The faults and assertions are the same | A model's review: as strict for `stop` |
@@ -142,6 +144,27 @@ add noise. `test_pytorch_reference.py` is the test of the requirement that gradi
 | The finder's test of F110, an expected failure | Gives up 6 s after the survey, so that the failure is short | Waits for the fork with the harness's timeout. The bug was a wait without limit | A model's review proposed the same change; the deadline had held in 12 runs on loaded cores |
 
 ## Release 0.4.0
+
+### The sampled backward pass
+
+| test | old check | new check | independent review |
+| --- | --- | --- | --- |
+| `LossEstimateTest.GrowsWithTheRatioOfEachBoundary` | An uncompressed run has an estimate of 0 | The same with `training.backward = "exact"`. The default now samples, which `IncludesSamplingWhereItWasMeasured` expects to cost more than 0 | A model's review: as strict |
+
+### Takeover and standbys
+
+| test | old check | new check | independent review |
+| --- | --- | --- | --- |
+| `RecoveryTest.StopNamesOnlyWorkersThatWereLostRecently` | Held a stall of 11 minutes with the default settings | The same with `rebalance_delay_ms = 0`, because the survivors now finish the run | A model's review: as strict for a stall, which now needs that setting; the assertions and times are unchanged |
+| `RecoveryTest.AnUnreachableStageStallsTheRunIsNamedAndResumes` | Held a stall of 60 s with the default settings | The same with `rebalance_delay_ms = 0`. `SiteLossTest` covers the default | A model's review: as strict for a stall, which now needs that setting; the assertions and times are unchanged |
+| `test_worker_with_a_wrong_secret_or_of_another_run_is_refused` | Held a stall with the default settings while the stranger tried to join | The same with `rebalance_delay_ms = 0`, because the survivors now finish the run first | A model's review: as strict for a stall, which now needs that setting; the assertions and times are unchanged |
+| `test_commit_interval_saves_few_steps_and_changes_no_digest` | The exact set of saved steps, while a stage's only replica is killed | The same with `rebalance_delay_ms = 0`. With the default, those steps and at most three more per worker, which `TakeoverTimer` saves; that case was added as the review proposed | A model's review: as strict with that setting. With the default it is looser by the three documented steps |
+| `test_links_lead_to_documentation_files_and_their_headings` | A link may lead to a file directly in `journal/` | Also to one in `journal/patches/`, which is installed too | A model's review: accepts more links, rightly: the package installs all of `journal/` |
+| `SiteLossCampaign::CanContinue` | Every group with the memory and the data must commit | A lone machine, or a minority that may lack auditors, need not (H220). `AMachineThatIsCutOffAloneTakesOverNothing` requires that it does not | A model's review: looser than this new campaign's first version, because that progress was unsafe. It exempts more than the product needs: any minority with one memory limit, and every lone machine, also that of a cluster of two. The earlier campaigns' `RequiresProgress` is unchanged |
+| `SiteLossCampaign::IsolateFaultyMachine` | Excused the faulty worker's wrong states only after the last commit | `FinishAudit` excuses them, also in a replay. In seed 143 its healthy partner replayed step 1 from its wrong inputs; the audit found that, and nothing was committed. Every commit is still compared with the trainer's | A model's review: looser than this new campaign's first version: divergent events are excused in every step that the faulty worker computed, committed or not. That is `FinishAudit`'s existing rule, and a wrong commit still fails |
+| `SafetyChecker::CheckCopies`, second site | Every worker with the stage's state in memory is a replica | Only one that hosts the stage. A standby is new, and no commit waits for it | A model's review: as strict for every worker that hosts the stage; for any other, `GetHostingTime` would have thrown. A replica that has withdrawn is exempt too, and the checker does not ask whether it was right to withdraw; only `WithdrawalTest` does |
+| `SafetyChecker::OnDiskChanged` | The copies of the next scheduled checkpoint step | Those of the log's last step, if that is earlier, and takeovers are on or a worker has drained. The first step after a takeover commits ahead of its interval | A model's review: the log's last step still needs two disks and the second site, so no commit is less durable. Looser in that a commit outside the schedule is accepted whenever takeovers are on, even if none has happened, or after a drain |
+| `TheLargeJobResumesWithinTenStepsJustAfterACommit`, new in this release | The 1.3B job's task times and sizes | A twentieth of them, with the same limit of 10 steps and unscaled timeouts | A model's review: the limit is as strict, but the workload is a scaled model, with a shorter disk job and about a fifth less computation per byte |
 
 ### Forks of `train` and `launch`
 
@@ -266,6 +289,40 @@ Tests that only have new paths, or `farpipe fork` in place of `--fork-at`, are n
 | `test_commands_on_a_copy_do_not_reach_the_original` | Copies a running worker's directory without its checkpoints and temporary files | Also without the log's `*.copy` files, which each commit replaces. Same assertions | A model's review: as strict |
 | The archive of `test_stale_record_of_release_031_is_replaced` | Among the released runs, so `test_released_runs.py` took it for one | The same bytes in `fixtures/tokenizers/` | A model's review: as strict; every archive of a released run is still tested |
 
+### The leading space of trained tokenizers (T205)
+
+| test | old check | new check | independent review |
+| --- | --- | --- | --- |
+| `test_trained_tokenizer_tells_llama_cpp_what_precedes_a_prompt` | `add_prefix_space` is false for a newly trained tokenizer | It is false for a tokenizer without the space, as earlier releases trained, and true for a new one | A model's review: as strict; both kinds of tokenizer are checked |
+| `test_export_names_the_llama_cpp_option_if_the_converter_ignores_the_key` | The option is named for a newly trained tokenizer | The same assertions for a tokenizer without the space. A new test expects no option for a new one | A model's review: as strict |
+
+### Draining and slow replicas
+
+| test | old check | new check | independent review |
+| --- | --- | --- | --- |
+| `test_restarted_site_does_not_confirm_the_copy_of_an_absent_site` | An expected failure on the start of the last line (M212) | The whole line | A model's review: stricter |
+| `history_checker.py`, `UNMIRRORED_END_PATTERN` | Status 5 with "is in each of the sites" and the lost steps | Also the past tense, which the same exits of restarted workers now print | A model's review: as strict; the status and the named steps are checked as before |
+| `retire_worker` of `test_mirroring.py`; `test_killed_trainer_reports_only_steps_that_a_checkpoint_covers` | `SIGTERM`, which ended the process at once | `SIGKILL`, which still does. The assertions are unchanged | A model's review: as strict; the fault is the same abrupt end |
+| `SpeedLimiterTest.ResumesAfterAPauseThatItsThreadDidNotSee` | A pause and its end before the limiter's thread wakes | Removed with `SetRunningFraction`: the launcher now sends both signals itself. The end-to-end tests of `pause` remain | A model's review: justified. The limiter no longer pauses, and `LocalWorker` ends it before it sends either signal |
+| The tests of A5 and A14 (a slow worker) | Expected failures | The same assertions must pass | A model's review: stricter. The test of A5 passes because its steps now commit unaudited; see the weaker promises below |
+| `test_a_replica_behind_a_slow_link_loses_its_stage` | Expected failure: `c` hosts no stage in the first status after step 6. On loaded cores `c` had not even opened its store by then | Waits until `c` hosts no stage and is a standby. Also checks the others' stages, a later mirror on `c`, and the commits | A model's review: stricter than an expected failure, but looser than its assertion: the withdrawal may take until the test's timeout, not 6 steps. `WithdrawalTest` bounds the step time afterwards |
+| `history_load.py`, the fault `terminate` | Waits up to 15 s for the exit before it goes on | Waits for the grace period as well | A model's review: justified, since the worker now drains. The wait asserted nothing, and the fault `kill` still ends a worker abruptly |
+
+### Forks of paused workers (F213)
+
+| test | old check | new check | independent review |
+| --- | --- | --- | --- |
+| `test_restored_worker_does_not_complete_the_majority_of_a_second_fork`, `test_a_stale_paused_minority_does_not_fork_alone` | Two of three paused workers fork with `--fork-at` | That is refused and names the third; the same fork then succeeds with `--force`. The expected failure is a plain assertion | A model's review: stricter |
+| `test_empty_worker_that_met_a_stale_worker_follows_the_next_fork`, `test_paused_workers_fork_a_run_with_a_guest_stage`, `test_a_fork_of_copied_directories_does_not_reach_the_original`, `test_both_sides_report_a_rival_fork` | A paused fork without worker b | The same with `--force`; no assertion changed | A model's review: the assertions are as strict. They no longer show that a majority forks without `--force`, which was the bug |
+
+### The memory budget
+
+| test | old check | new check | independent review |
+| --- | --- | --- | --- |
+| `MemoryCheckTest`, four tests | The worst case covers activations, threads and messages; a warning below it; a refusal below one step's need | A refusal below the limit that a worker can hold, with figures. `test_memory_budget.py` measures the peaks of real workers at that limit | A model's review: stricter: a limit that is measured on workers replaces an estimate and a warning |
+| `test_a_fork_is_refused_if_its_stages_no_longer_fit` | `--memory-mib=16`, which a worker now refuses | The minimum of one stage of the fork, plus 2 MiB. The same assertions | A model's review: as strict |
+| The simulator's `Process` and `Processor` | Jobs complete in a random order; one thread handles all payloads | Job priorities where a scenario asks for them; network threads from 8 compute threads | A model's review: no earlier test or seed has either, so their costs are unchanged |
+
 ### Found by the review
 
 A model that wrote none of the changes above read every difference of an existing test from 0.3.1 (f7e285b). It ran the tests that it restored,
@@ -301,3 +358,108 @@ A second model, which wrote neither the changes nor the restorations, compared t
 | `test_joiner_with_incomplete_data_does_not_roll_back` | The joiner exits, waits or commits, and no fork is added | It exits with 1 before it joins, and the history is equal | A model's review: stricter |
 | `test_released_mixtures.py`, `test_a_fork_of_release_030_resumes_after_a_second_upgrade` | The refusal's text, or a successful start | Also the status and unchanged files, or the commits | A model's review: stricter |
 | The other tests that fc756d6 changes | See the previous table and the rows that say "restored" | The fault has its target again, and the two timeouts of 30 s also cover the fork | A model's review: as strict |
+
+### Folded bases
+
+| test | old check | new check | independent review |
+| --- | --- | --- | --- |
+| `test_side_that_has_taken_over_forks_only_once_the_others_are_forgotten` | The refusal has "taken over the stages of a0, b0" | It has "a0, b0 may be only cut off", as the message now covers F228 too | A model's review: as strict |
+| `test_worker_that_contradicts_the_commit_log_does_not_commit_alone` | Waits for "s1b and the commit log", which appears only if the digest of the auditor s0b sorts first; it timed out in 2 of 7 runs | Accepts either order of the authors. The assertions on commits and digests are unchanged | A model's review: as strict; it waits for the same event |
+| `CompressionDefaultsTest.OnlyLargeStepsSampleTheProjectorsRows` | The interval is 8 from 131,072 tokens per step | It is the new default of 16 at a width of 512, and still 8 at 256 | A model's review: as strict; it follows the default, and adds two cases |
+| `test_loss_and_every_gradient` | Every int8 gradient is within 4% of PyTorch's, a key bias's within 8% | The same for the earlier variants. In the four new folded ones, gains and biases are within 6% | A model's review: looser for the path that is now the default from width 512. It has a second int8 product, and the largest error is [5.3%](folded-bases.md#accuracy). Matrices and bf16 keep their limits |
+
+### Review of takeovers, drains, the memory budget and the faster kernels
+
+A model that wrote none of these changes read every difference from 074dfce of an existing test, of the simulator and of `docs/guarantees.md`. It built and ran nothing.
+
+No numeric bound of an earlier fault or cost test has moved. Existing seeds draw the same runs, workers, links and settings, and their campaigns make the same
+calls of the generator. Drains and memory pressure are further campaigns on new clusters. A campaign shares its generator with the simulated network and jobs, so, as after any
+change of the protocol, a seed's later faults can differ. Tests that still send `SIGTERM` now exercise a drain.
+
+These promises are weaker:
+
+| promise | before | now | why |
+| --- | --- | --- | --- |
+| A second site lags by at most 9 steps | Commits waited for it | Once its replicas have withdrawn, it lags by a snapshot interval and a transfer, or without a bound on a slow link | One slow link held up the whole run (A6) |
+| A stage with two reachable machines is audited | Commits waited for an auditor in a crash loop | If no other machine has the memory, that auditor counts as down, and the steps commit unaudited | The run stalled without limit (A5). The steps are recorded like those of any lone replica |
+| A cut-off group that lacks a stage commits nothing | It stalled | It may take the stage over. One machine of two does so without audits, so if it is faulty, the two histories can conflict | The loss of a site must not stall the run (A201). A minority needs audits (H220) |
+| A worker that missed the end waits | It computed nothing | Two such machines take the other stages over and repeat their steps | They cannot tell the end from the loss of a site |
+| Only the steps of the commit interval are saved | Always | Up to three more after a stage's last replica is lost | A takeover commits at once |
+| A majority of paused workers can fork | With `--fork-at` | Only with all known workers, or `--force` | A restored backup could complete a second majority (F213) |
+| A running side forks from its last commit | Without `--fork-at` | A side that has taken over, is stalled or is a minority needs `--fork-at`, unless the absent workers are forgotten | The others may have later commits (F222, F228) |
+| Any first unaudited step is named | No exception was stated | Not for steps that an earlier release committed | Those releases kept no record (H211); the limit is not new |
+
+### Restored audits and checks
+
+[audits-and-takeovers.md](audits-and-takeovers.md) has the reasons, and what is left of the first five weaker promises of the review above.
+
+| test | old check | new check | independent review |
+| --- | --- | --- | --- |
+| `AnAuditDoesNotWaitForAnIrreplaceableReplicaThatKeepsRestarting` | In 0.3.1, an expected failure: commits wait. Since then, 6 unaudited commits | `TheOnlyPossibleAuditorStaysInACrashLoop`: the replica keeps its stage, commits stay within the lead over a joiner, and they resume after the loop. `AnAuditWaitsForAnIrreplaceableReplicaThatKeepsRestarting` has the scenario and the bound of 0.3.1 | A model's review: the first test alone was looser, so the second was added |
+| `SafetyChecker::OnDiskChanged` | Any commit outside the schedule, with takeovers on or after any drain | Only with a cause: the step was saved during a drain, or is within four steps of a takeover that a worker announced, or was saved after all stages had computed it and a fault followed. Its copies are checked as before | A model's review: stricter. It still accepts more than 0.3.1, which had no early commit |
+| `SafetyChecker::CheckCopies` | Does not ask why a replica has withdrawn | At each commit, a worker without its home stage needs a failed job, three earlier processes and an uptime of two minutes at most, or takeovers and a second site. The link's rate is not checked; `AReplicaWithASlowCpuStays` covers that | A model's review: stricter; it only adds a check |
+| `SiteLossCampaign::CanContinue` | Exempts every minority with a memory limit | At most half of the machines must continue whenever some assignment puts every stage on two. **Looser:** exactly half that cannot be audited, and a minority whose processes all started after the loss, must now wait | A model's review: stricter for minorities that can be audited, and **looser** as the row says. Those groups stalled in 0.3.1 too |
+| `SiteLossCampaign::IsolateFaultyMachine` | Isolates less than half of the machines | Also half. In seed 143 an audit discards the work of the healthy partner, which the campaign destroys before it can repeat that; those findings of `verify` are excused for that worker and those steps. Every commit is still compared with the trainer's | A model's review: the exception first covered smaller groups too, which was looser. Now it is stricter, as only the new case has it. What it excuses is H271 |
+| `test_commit_interval_saves_few_steps_and_changes_no_digest` | Any three further steps per worker | Still at most three, and only among the four from a step that a worker announced for the loss of stage 1 | A model's review: stricter |
+| `test_a_replica_behind_a_slow_link_loses_its_stage` | Waits for the withdrawal | The replica must also have applied at most 6 steps by then, the count of 0.3.1's assertion | A model's review: stricter. 0.3.1's expected failure counted the run's commits, which may be 9 ahead of the replica's updates |
+| `test_a_stale_paused_minority_does_not_fork_alone` | Kills `a` once `c` has a commit | Also waits until `a` has stored `c`, which takes up to 0.5 s. In 1 of 4 probes that killed it 1 or 20 steps after the start of `c`, it had not, and the refusal named only `b`. The assertions are unchanged | A model's review: as strict. The wait is for the assertion's precondition; without it the fork was refused too |
+| `test_loss_and_every_gradient` | 6% for every folded gain and bias in int8 | 4%, but for two named gradients of one step each, at 5.1% and 4.1% ([why](folded-bases.md#accuracy)) | A model's review: stricter |
+
+### Segmented updates
+
+| test | before | now | why |
+| --- | --- | --- | --- |
+| `simulate --site-loss-costs fenmark-1300m`, which asserts nothing | A minimal model whose sums have one segment | One whose sums have several. `TheLargeJobResumesWithinTenStepsJustAfterACommit` had followed it, and is unchanged again after a review: stored runs have one segment | The real job's sums have segments now, and its standbys apply them instead of collecting them. A model's review: as strict, now that both workloads have the bound |
+
+### Files in buckets
+
+| test | old check | new check | independent review |
+| --- | --- | --- | --- |
+| `test_settings_refuse_a_url`, now `test_settings_refuse_every_url_but_that_of_a_bucket` | The three data settings refuse `s3://bucket/key`, and write nothing | They use that form now (`test_s3_data.py`). They and `checkpoint.archive` refuse `gs://`, `s3:/` and `S3://`, and write nothing | A model's review: as strict, with more settings and schemes |
+| `test_every_option_and_positional_argument_refuses_a_url` | Every argument refuses `s3://bucket/key` | The same, but for the five that use it now (`test_archive_sources.py`), which must refuse `gs://bucket/key` | A model's review: as strict |
+| `has_substring` of `disk_faults.c` | The rule `a/checkpoints/` also matched every other worker's directory once the run's ID ended in `a`, which failed `test_checkpoints_are_used_after_disk_errors_at_the_start[read_only]` | A match may not begin inside a run's ID and go on beyond it. Each rule still applies to the worker that it names | A model's review: as strict. Only matches that begin inside an ID and end beyond it are dropped |
+| `test_new_workers_of_stage_0_do_not_download_the_corpus` (new in this release) | One of two machines must take stage 0 over, which half of the machines may not do alone. It passed only if that worker was a guest of stage 0 already | A third machine makes the survivors a majority. The faults and assertions are the same | A model's review: as strict. The old test contradicted the takeover rule, and the third machine may not download the corpus either |
+
+### Reserves
+
+| test | old check | new check | independent review |
+| --- | --- | --- | --- |
+| `ExemptionChecker::CheckWithdrawal` | A worker without its home stage needs a failed job, a crash loop, or takeovers and a second site | Or takeovers and a stage that has had more workers than `max_small_stage_replicas`, and than 2. `reserve_test.cc` checks that reserves earn no unaudited step | A model's review: this check is newer than 0.3.1, and the exception is what reserves need. `reserve_test.cc` did not find H270 |
+| `SmallReserveTest.TheLastReplicaCommitsNoStepThatAReserveHasNotAudited`, now `LastReplicaTest` | One stage, whose commits waited for a reserve's copy, so it passed with H270 | Workers of a second stage store the copies, and the reserves are paused for 0.4 or 3 s | A model's review: stricter; the assertion is the same, and it covers as many steps |
+
+### Large clusters and many checkpoints
+
+| test | before | now | why |
+| --- | --- | --- | --- |
+| `test_thousands_of_snapshots_do_not_stall_a_run`, `test_empty_worker_is_refused_more_snapshots_than_its_peers_retain` | Expected to fail | Must pass, with the same assertions | A21, A114. A model's review: stricter. A lighter workload of the first was undone |
+| The oversized delta in `delta_coding_test.cc` | 1 MiB and a byte | 4 MiB and a byte | That is the new limit of a delta's message. A bundle's is unchanged. A model's review: as strict; it is one byte above the limit, as before |
+| `SlowNetworkTest` | Read the flooded records | Decodes them first | They travel encoded. A model's review: as strict |
+| `benchmarks/many_workers.py` | `launch`, with delayed links and a partition that ends; compared the launcher's commits with `train`'s | Workers in namespaces, with links that have no delay and a partition that lasts; compares each worker's digests | `launch` skips the search for a stored run. A model's review: no test runs it. It checks more digests, but no longer delays links or ends its partition |
+
+### Shared stages
+
+| test | old check | new check | independent review |
+| --- | --- | --- | --- |
+| `PoolTest.BalancedStagesGetNoGuestsAndRepeatLittleWork` | Stages 0 to 6 had a speed of 2.5 each, and stage 7 had 4 | Stage 7 has 2.5 too, so the stages are balanced across the sites as well. With 4, west now shares stage 5. The limits are the same | A model's review: as strict for balanced stages. The old workload keeps its bound of 7% repeated work in `ASiteWithSpareSpeedAddsFewGuestsAndRepeatsLittleWork`, as that review asked, with the 27 replicas that it now has |
+| `test_each_stage_gets_two_machines_where_they_exist`, one site of four | The input's workers had no home stage | All have stage 0, which `plan` cannot keep. The unassigned input now simulates over 2% faster and has two machines per stage, so `plan` kept it, and the search went untested. The assertions are the same | A model's review: as strict for the search. No case has workers without a stage in one site any more |
+
+### The archive
+
+| test | old check | new check | independent review |
+| --- | --- | --- | --- |
+| `ArchiveTest.AnotherHolderCompletesAnUploadThatFailedAtAnyPoint` (new in this release) | Only an exception counted as the writer's failure, after which another holder took over | So does `deletion_error`, because a failed deletion no longer ends a round. The assertions are the same | A model's review: as strict. Without it the loop would end at the first failed deletion, and skip the later points |
+| `test_empty_workers_resume` (new in this release) | All workers start at once. On a loaded machine three finished the 15 steps before the fourth had restored, which then waited for them, as the manual says | The same assertions. The final step's save is blocked, under a longer disk timeout, until all workers have joined | A model's review: as strict. It adds a wait, and removes no assertion |
+
+## Review of the last changes before release 0.4.0
+
+A model that wrote none of these changes read every change to an existing test from e30f40eb to 0bd83245. No assertion, seed or fault was removed.
+
+| test | change | verdict |
+| --- | --- | --- |
+| `test_doubling_the_ratio_keeps_the_loss_within_one_percent`, `test_a_worker_with_a_full_disk_follows_a_fork` | A longer timeout for a hang; more snapshots | See their rows above |
+| `test_worker_that_has_not_joined_is_not_ready_and_ends_at_once`, `test_store_of_an_earlier_fork_is_no_violation` | One more assertion each | Stricter |
+| `test_export_names_the_llama_cpp_option_if_the_converter_ignores_the_key` | The notice must also name `llama-quantize` | Stricter |
+| `CommitRuleTest`, `CreateSampleCheckpoint` | The same metrics, in the type `StateMetrics` | As strict |
+| `train` and `train_commits` of the tests' helpers | They pass on `is_long`, which is false by default | As strict for every other caller |
+| The simulations that sanitizer builds omit | The list gains the new `large_takeover_test.cc` | No existing test leaves those builds |
+| `test_thousands_of_snapshots_do_not_stall_a_run` | It has three workers again (1f7170fc) | Stricter than in 0.3.1: the same workers, 4,000 snapshots and timeout, without the expected failure. It must finish, which includes 4,000 copies of stage 1. It compares no digests, as before |

@@ -39,3 +39,30 @@ The `tokenizers` library recognizes a special token in any text, which rendered 
 unless it gets `--parse-special-tokens`. It says so if the input spells out the end token. Detecting chats instead would let one document change how all are read.
 The choice is recorded in `document_tokens.json`, so that prompts and exports follow training, but a later `prepare` with that corpus's tokenizer does not inherit it.
 SentencePiece never recognizes its control tokens in a text, so there the option is refused rather than imitated.
+
+## Behaviour in 0.4.0
+
+A `tokenizer.json` gets the added tokens that the settings beside it list, as in transformers. They get the IDs that the
+`tokenizers` library gives them, which closes gaps in the declared ones. The tokenizer of an existing
+corpus is used unchanged. A SentencePiece model gets none, so training refuses its data if the settings add an ordinary
+token. A fork to plain text cannot add one either.
+
+A special token that is spelled out in a document stays ordinary text, so that no document can forge a turn. For chats that
+a template has rendered, pass `--parse-special-tokens` with a `tokenizer.json`. They then get the IDs that the `tokenizers`
+library gives, and no second start or end token. If any of a run's data was prepared like that, its prompts and exports
+recognize special tokens too.
+
+Each fork adds its data's settings, such as a chat template, to those of its parent. Every worker keeps a verified copy for each run,
+so `export` and `generate` use the settings that a step was trained with. If no source has that copy, they fail and name it.
+They also fail if the sources have only an earlier release's copy for other data, or one that may lack a chat template, for example because
+no worker had the tokenizer beside its shards of chats. A fork of a stopped run to the whole corpus adds the template.
+`--tokenizer` then supplies one.
+
+The exported tokenizer gives a text the IDs that it had in training. A checkpoint's files change only as far as that needs:
+they get the data's added tokens, its start and end tokens, and a class that keeps the rules of `tokenizer.json`.
+A SentencePiece chat tokenizer with `legacy = false` keeps its own rule for the leading space: it adds none after a special
+token or, unlike training, to a text that starts with one. An added token that the settings list, but that the data has as
+text, is left out. `add_prefix_space` and `add_bos_token` tell llama.cpp's converter what precedes a prompt. It reads the first
+only for a `llama` model, so run a `qwen2` or `qwen3` model whose tokenizer adds no space, like those of `--no-leading-space`, of the benchmark corpus and of release 0.3.1, with
+`--override-kv tokenizer.ggml.add_space_prefix=bool:false`. `export` prints that option for such a model, and writes it
+into the export's `README.md`.

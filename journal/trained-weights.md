@@ -61,3 +61,35 @@ On synthetic rows it lowered the other rows' error by over 30%. On the model it 
 | 8 sequences, 1.75 bits | 2.3679 | 2.3676 |
 
 Only the first two steps improved, before the codec has statistics. I should have printed the layout's bits first.
+
+## Behaviour in 0.4.0
+
+| in the checkpoint | result |
+| --- | --- |
+| `model_type` `llama`, `qwen2`, `qwen3` or `mistral`, in floating-point safetensors | Accepted |
+| A tied head | Untied, because the first and the last stage may be in different sites |
+| A sliding window | Accepted if `training.sequence_length` fits in it, also in forks. The export has no window, so its `max_position_embeddings` is at most that |
+| Fewer tokens than a given `model.vocab_size` | The added tokens get the mean row of the embedding and of the head. This needs `config.json` |
+| No `config.json` | `[model]` must describe the architecture, and the head must be stored |
+| A tensor that the run would not use, such as a value head | Refused by name. Stored rotary frequencies are ignored, as in transformers |
+| Another type, activation or rotary scaling than Llama 3's; feed-forward biases; custom code; quantized weights; an adapter | Refused |
+
+This is a new run with empty optimizer moments, so keep the warm-up. To continue one of your own runs,
+fork it instead. If you must start from its export, change `training.seed`, or the data repeats in the same
+order. A subspace model keeps the ranks of its projectors and anchors, as in a fork, and
+settings that would discard them are refused. Moving its boundaries raises its loss for a long time, and prints a notice. So do
+fewer stages, which need an explicit `compression.rank = 0`. A boundary after the last trained projector is refused unless its
+`compression.boundary.N.ratio` is 1, or its `rank` asks for an untrained projector, which raises the loss a lot.
+
+A subspace model may have been fine-tuned or resized in transformers. If its anchor tables are shorter than the vocabulary, the
+added tokens get the mean row. A projector that is not orthonormal, or that disagrees with `codec_states.safetensors`, is refused,
+and so is a changed `anchors.N.expansion`. Without that file, the run starts from `projectors.N`.
+
+Each tensor is checked against the digest that it had at the start of the process. A file that changes in between is an error.
+
+Only a subspace model needs `trust_remote_code`, because its boundaries are part of the
+model. Its export adds `modeling_farpipe.py`, the tensors `anchors.*` and `projectors.*`, and `codec_states.safetensors`
+with the unrounded projectors for runs that start from it. It works with transformers 4.57 and 5: `AutoModel` loads its base
+model, `resize_token_embeddings` includes the anchors, and fine-tuning leaves the projectors unchanged. With `inputs_embeds`,
+each position takes the anchors of the token whose embedding is nearest. The export and `generate` do not quantize at the boundaries, so their loss differs slightly
+from that of `evaluate`.

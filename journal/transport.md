@@ -90,3 +90,26 @@ Two workers with different secrets cannot tell each other anything, and both may
 let a mistyped command end a healthy worker. So only a worker that has not started its node can fail: after 1 s if its very first attempt
 was refused (the other was there first), and after 5 s otherwise (a newcomer would have exited by then). The same gate keeps a refused
 worker from writing to its disk. Duplicate names are settled by uptime, which needs no synchronized clocks: the newer process exits.
+
+## Format
+
+The wire protocol changes between releases. Every connection is TCP with TLS 1.3 and a pre-shared key. Its identity is
+`farpipe`, and the key is the SHA-256 of `farpipe pre-shared key 1`, a line feed, and the secret.
+
+Inside TLS, a frame has the sizes of its header and its payload (u32 each), a MessagePack header of up to 1 MiB, and a raw
+payload of up to 128 KiB. A session between two workers has a control connection and a bulk connection.
+`src/transport/handshake.h` declares their first messages, in which the workers compare their versions, definitions and
+numerics. `src/protocol/messages.h` declares all later ones.
+
+One exchange never changes, so that `status` and `stop` work between releases from 0.2.0 on. A client sends a `Greeting` with the purpose
+"stable query", and then the text `status`, `alerts` or `stop`. The worker replies with its protocol version, the pair
+[error text, body size], and the object of `status --json` in the payloads of further frames. Its extra field
+`directory_id` identifies the state directory that the worker has locked, so that a command on a directory ignores any other
+process at its `address`.
+
+## Timeouts
+
+| key | default | meaning |
+| --- | --- | --- |
+| `peer_timeout_ms` | 1500 | A session is closed if its peer is silent for this long, or if a packet stays unacknowledged for this long after three retransmissions. After the latter, the worker's new connections use segments of 1,200 bytes, in case the path drops larger ones |
+| `disk_timeout_ms` | 10000 | A disk that makes no progress for this long has failed. A compute job is hung after this long plus 20 times its usual duration, or after over 10 minutes if it is the first of its kind and none hung before the restart |

@@ -159,8 +159,10 @@ def main() -> None:
             if append_documents(documents, missing_bytes, text_path) == 0:
                 sys.exit(f"the {arguments.corpus} corpus has only {token_count} training tokens, "
                          f"fewer than --min-tokens ({arguments.min_tokens:.0f})")
+            # The recorded losses were measured with a tokenizer without a leading space.
             subprocess.run([arguments.farpipe, "prepare", text_path, "--overwrite", "--vocab-size",
-                            str(arguments.vocab_size), "--output", arguments.output], check=True)
+                            str(arguments.vocab_size), "--no-leading-space",
+                            "--output", arguments.output], check=True)
             token_count = count_training_tokens(arguments.output)
 
 

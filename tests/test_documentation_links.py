@@ -8,7 +8,8 @@ import pytest
 from markdown_links import list_dead_links
 
 ROOT_DIRECTORY = Path(__file__).resolve().parent.parent
-DOCUMENTATION_PATHS = {path for pattern in ["*.md", "LICENSE", "docs/**/*", "journal", "journal/*"]
+DOCUMENTATION_PATHS = {path
+                       for pattern in ["*.md", "LICENSE", "docs/**/*", "journal", "journal/**/*"]
                        for path in ROOT_DIRECTORY.glob(pattern)}
 
 

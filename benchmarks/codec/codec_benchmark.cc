@@ -43,8 +43,9 @@ void RunStep(TestBoundary& boundary, MinimumTimer& timer) {
   const Matrix<float> gradient = boundary.DrawGradient();
   CodecPtr version = boundary.GetVersion();
   Exchange exchange;
-  timer.Measure("version",
-                [&] { version = codec.DecodeVersion(boundary.step, GetCodecBytes(*version)); });
+  timer.Measure("version", [&] {
+    version = codec.DecodeVersion(boundary.step, GetCodecBytes(*version), boundary.pool);
+  });
   timer.Measure("encode_forward", [&] {
     exchange.encoded = codec.EncodeActivations(version, MessageKind::kActivation, boundary.step,
                                                Microbatch(0), boundary.tokens, hidden.span(), pool);

@@ -100,7 +100,8 @@ void PrepareWeights(benchmark::State& state) {
   while (state.KeepRunning()) const StageModel model(shape, stage.parameters, pool);
 }
 
-void RunAttention(benchmark::State& state, bool is_backward) {
+// Random operands spread the weights evenly, so their sample is smaller than a trained head's.
+void RunAttention(benchmark::State& state, bool is_backward, bool is_sampled = false) {
   constexpr size_t kLength = 2048;
   const NumberFormat format = GetFormat(state);
   const size_t head_size = state.range(0);
@@ -112,10 +113,12 @@ void RunAttention(benchmark::State& state, bool is_backward) {
   Matrix<Bf16> output(kLength, head_size);
   Buffer<float> log_sums(kLength);
   const ScopedFlushToZero flush_to_zero;
-  RunAttentionForward(format, inputs, output.view(), log_sums.span());
+  AttentionSampler sampler(kLength, {0});
+  RunAttentionForward(format, inputs, output.view(), log_sums.span(), 0, &sampler);
+  const AttentionResult result{output.view(), log_sums.span(), is_sampled ? &sampler : nullptr};
   while (state.KeepRunning()) {
     if (is_backward) {
-      RunAttentionBackward(format, inputs, {output.view(), log_sums.span()}, operands[3].view());
+      RunAttentionBackward(format, inputs, result, operands[3].view());
     } else {
       RunAttentionForward(format, inputs, output.view(), log_sums.span());
     }
@@ -137,6 +140,9 @@ BENCHMARK_CAPTURE(RunAttention, forward, false)
     ->ArgNames({"head_size", "int8"})
     ->ArgsProduct({{64, 128}, {0, 1}});
 BENCHMARK_CAPTURE(RunAttention, backward, true)
+    ->ArgNames({"head_size", "int8"})
+    ->ArgsProduct({{64, 128}, {0, 1}});
+BENCHMARK_CAPTURE(RunAttention, sampled_backward, true, true)
     ->ArgNames({"head_size", "int8"})
     ->ArgsProduct({{64, 128}, {0, 1}});
 

@@ -29,7 +29,7 @@ Messages RecordMessages(const LocalPipeline& pipeline, size_t receiver, Microbat
   for (size_t stage = 0; stage < engines.size(); ++stage) {
     if (stage > 0) {
       input.codec =
-          engines[stage].DecodeCodec(step, GetCodecBytes(pipeline.states()[stage - 1], step));
+          engines[stage].DecodeCodec(step, GetCodecBytes(pipeline.states()[stage - 1], step), pool);
     }
     if (stage == receiver) messages.input = input;
     const ForwardResult result =

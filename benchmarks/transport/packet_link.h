@@ -19,7 +19,7 @@
 #include <thread>
 
 #include "base/bytes.h"
-#include "launcher/file_descriptor.h"
+#include "base/file_descriptor.h"
 
 namespace farpipe {
 

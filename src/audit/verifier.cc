@@ -237,6 +237,7 @@ class Verifier {
   VerificationReport Finish(bool has_all_workers) {
     for (const CommitRecord& record : commits_) CheckRecord(record);
     for (const auto& [path, text] : reports_) CheckReport(path, text, has_all_workers);
+    report_.run_index = run_index_;
     report_.last_step = Step(std::ssize(commits_));
     report_.event_count = events_.event_count();
     report_.max_commit_gap_seconds = events_.max_commit_gap_seconds();

@@ -13,6 +13,7 @@ class ThreadPool;
 struct VerificationReport {
   VerificationFindings findings;
   Digest run_id;
+  int run_index = 0;  // In the history of forks. `coverage` counts only this run's events.
   size_t worker_count = 0;
   Step last_step;
   size_t committed_state_count = 0;

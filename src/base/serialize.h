@@ -17,6 +17,7 @@
 #include "base/fields.h"
 #include "base/ids.h"
 #include "base/microbatch_set.h"
+#include "base/shared_value.h"
 
 namespace farpipe {
 
@@ -66,6 +67,8 @@ void WriteValue(Encoder& encoder, const T& value) {
     encoder.WriteBinary(value.Encode());
   } else if constexpr (kIsInstance<T, std::optional>) {
     value ? WriteValue(encoder, *value) : encoder.WriteNil();
+  } else if constexpr (kIsInstance<T, SharedValue>) {
+    WriteValue(encoder, *value);
   } else if constexpr (kIsInstance<T, std::variant>) {
     encoder.WriteArraySize(2);
     encoder.WriteUnsigned(value.index());
@@ -130,6 +133,10 @@ void ReadValue(Decoder& decoder, T& value) {
     value = MicrobatchSet::Decode(decoder.ReadBytes());
   } else if constexpr (kIsInstance<T, std::optional>) {
     decoder.ConsumeNil() ? value.reset() : ReadValue(decoder, value.emplace());
+  } else if constexpr (kIsInstance<T, SharedValue>) {
+    typename T::Value contents{};
+    ReadValue(decoder, contents);
+    value = T(std::move(contents));
   } else if constexpr (kIsInstance<T, std::variant>) {
     ReadVariant(decoder, value);
   } else if constexpr (IsMap<T>) {

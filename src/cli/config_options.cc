@@ -39,7 +39,7 @@ void AddStartOptions(CLI::App& command, ConfigOptions& options) {
 
 bool IsForkSetting(const std::string& name) {
   return !name.starts_with("runtime") && !name.starts_with("checkpoint") &&
-         !name.starts_with("cluster") && name != "data.initial_weights";
+         !name.starts_with("cluster") && name != "data.initial_weights" && name != "data.cache_mib";
 }
 
 void RefuseForkOptions(const ConfigOptions& options, const ForkTarget& target) {

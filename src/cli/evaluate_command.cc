@@ -11,8 +11,9 @@
 #include "data/mixture_record.h"
 #include "data/recorded_data.h"
 #include "fork/stored_mixtures.h"
+#include "inference/validation.h"
+#include "stage/run_inputs.h"
 #include "store/run_directory.h"
-#include "trainer/local_pipeline.h"
 
 namespace farpipe {
 namespace {
@@ -40,11 +41,12 @@ RunHistory ReadLongestHistory(const std::vector<std::string>& directories) {
   return longest;
 }
 
-RecordedData FindRecordedData(const ModelOptions& options, const CommittedStep& step) {
+RecordedData FindRecordedData(const ModelOptions& options, const StoredModel& model) {
+  const CommittedStep& step = model.step;
   const RunHistory history =
-      options.secret_file.empty() ? ReadLongestHistory(options.sources) : RunHistory();
+      options.secret_file.empty() ? ReadLongestHistory(model.record_directories) : RunHistory();
   const std::vector<std::string> definition = ListDefinition(step.definition);
-  Config config{.data = options.ReadRecordedData()};
+  Config config{.data = model.ReadRecordedData()};
   if (history.size() < 2) return {{.run_id = step.run_id, .definition = definition}, config.data};
   int index = FindComputingRun(history, GetCurrentRunIndex(history), step.record.step);
   // A pinned step may belong to an abandoned run.
@@ -59,13 +61,14 @@ RecordedData FindRecordedData(const ModelOptions& options, const CommittedStep& 
   // The top-level configuration may be that of another run, which has other data.
   const bool has_current_data =
       HasData(history[index], history.back().data_digest.value_or(Digest()));
-  for (const std::string& source : options.sources) {
+  for (const std::string& source : model.record_directories) {
     if (const auto data =
             ReadRunData(source, has_current_data ? GetCurrentRunIndex(history) : index)) {
       return {history[index], *data};
     }
   }
-  if (has_current_data) return {history[index], config.data};
+  // An archive has no configuration of each run, and prefers that of the original one.
+  if (has_current_data || !model.archives.empty()) return {history[index], config.data};
   config.data = {};
   ApplyOverrides(config, history[index].data_overrides);
   return {history[index], config.data};
@@ -96,8 +99,13 @@ void CheckValidationIsUnchanged(const Dataset& validation, const RecordedData& r
 
 Dataset OpenValidation(const StoredModel& model, const std::vector<std::string>& patterns) {
   if (patterns.empty()) throw Error("no validation data is recorded for this run; pass --data");
-  Dataset validation =
-      Dataset::Open({.validation_patterns = patterns}, GetSamplingSettings(model.step.definition));
+  // The record has the block digests of files in a bucket.
+  const auto inputs = std::make_shared<InputRecord>();
+  for (const std::string& directory : model.record_directories) {
+    inputs->MergeRecord(ReadStoredInputs(directory, InputKind::kBlockIndex));
+  }
+  Dataset validation = Dataset::Open({.validation_patterns = patterns, .peer_inputs = inputs},
+                                     GetSamplingSettings(model.step.definition));
   if (model.tokenizer.DiffersFrom(validation.tokenizer())) {
     throw Error("{} belongs to another tokenizer than this run's", patterns.front());
   }
@@ -105,15 +113,15 @@ Dataset OpenValidation(const StoredModel& model, const std::vector<std::string>&
 }
 
 Dataset OpenRecordedValidation(const ModelOptions& options, const StoredModel& model) {
-  const RecordedData recorded = FindRecordedData(options, model.step);
+  const RecordedData recorded = FindRecordedData(options, model);
   ExpectedData expected{.has_digest = std::bind_front(HasData, recorded.run)};
-  for (const std::string& source : options.sources) {
+  for (const std::string& source : model.record_directories) {
     std::ranges::move(ParseTokenFileLists(ReadStoredInputs(source, InputKind::kTokenFiles)),
                       std::back_inserter(expected.file_lists));
   }
   const auto open_validation = [&](const DataConfig& data) {
     Dataset validation = OpenValidation(model, FindValidationFiles(data.validation, expected));
-    CheckValidationIsUnchanged(validation, {recorded.run, data}, options.sources,
+    CheckValidationIsUnchanged(validation, {recorded.run, data}, model.record_directories,
                                GetSamplingSettings(model.step.definition));
     return validation;
   };
@@ -128,21 +136,16 @@ Dataset OpenRecordedValidation(const ModelOptions& options, const StoredModel& m
   return open_validation(config.data);
 }
 
-void RunEvaluate(const EvaluateOptions& options) {
-  const StoredModel model = options.model.LoadModel();
+void RunEvaluate(const EvaluateOptions& options, const StoredModel& model) {
   const CommittedStep& step = model.step;
   int microbatch_count = step.definition.training.validation_microbatches;
   if (options.microbatch_count > 0) microbatch_count = options.microbatch_count;
   if (microbatch_count == 0) microbatch_count = TrainingSettings().validation_microbatches;
 
-  const RunInputs inputs{
-      std::make_shared<const RunDefinition>(step.definition),
-      std::make_shared<const Dataset>(options.data_patterns.empty()
-                                          ? OpenRecordedValidation(options.model, model)
-                                          : OpenValidation(model, options.data_patterns)),
-      step.run_id};
-  const double loss = LocalPipeline(inputs, options.thread_count, step.record, step.state_bytes)
-                          .RunValidation(microbatch_count);
+  const auto dataset = std::make_shared<const Dataset>(
+      options.data_patterns.empty() ? OpenRecordedValidation(options.model, model)
+                                    : OpenValidation(model, options.data_patterns));
+  const double loss = ComputeValidationLoss(step, dataset, microbatch_count, options.thread_count);
   const nlohmann::ordered_json result = {
       {"step", step.record.step.value()},
       {"digest", ComputeCommitDigest(step.record).ToHex()},
@@ -168,7 +171,10 @@ void AddEvaluateCommand(CLI::App& app) {
                    "Default: the run's training.validation_microbatches")
       ->check(CLI::Range(1, kMaxMicrobatchCount));
   AddThreadsOption(*command, options->thread_count);
-  command->callback([options] { RunEvaluate(*options); });
+  command->callback([options] {
+    options->model.ComputeWithModel(
+        [&](const StoredModel& model) { RunEvaluate(*options, model); });
+  });
 }
 
 }  // namespace farpipe

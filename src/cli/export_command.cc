@@ -15,8 +15,7 @@ struct ExportOptions {
   std::string dtype = "fp32";
 };
 
-void RunExport(const ExportOptions& options) {
-  const StoredModel model = options.model.LoadModel();
+void WriteExport(const ExportOptions& options, const StoredModel& model) {
   const CommittedStep& step = model.step;
   const std::optional<TokenizerFile> tokenizer = model.SelectTokenizer(options.tokenizer_path);
   const bool is_bf16 = options.dtype == "bf16" || options.dtype == "bfloat16";
@@ -25,6 +24,22 @@ void RunExport(const ExportOptions& options) {
               options.model.ComputeDeniedOutputModes(options.output_directory));
   fmt::print("exported step {} to {}{}\n", step.record.step, options.output_directory,
              tokenizer ? "" : ", without a tokenizer: pass --tokenizer to include one");
+}
+
+// A running job may delete its newest commit before the last stage is read.
+void RunExport(const ExportOptions& options) {
+  constexpr int kMaxAttemptCount = 3;
+  StoredModel model = options.model.LoadModel(StateLoading::kOnDemand);
+  for (int attempt = 1;; ++attempt) {
+    try {
+      return WriteExport(options, model);
+    } catch (const StateUnavailableError&) {
+      if (options.model.step > 0 || attempt == kMaxAttemptCount) throw;
+      const Step failed_step = model.step.record.step;
+      model = options.model.LoadModel(StateLoading::kOnDemand);
+      if (model.step.record.step == failed_step) throw;
+    }
+  }
 }
 
 }  // namespace

@@ -8,9 +8,11 @@
 #include "cli/commands.h"
 #include "cli/config_options.h"
 #include "cli/target_options.h"
+#include "client/archived_fork.h"
 #include "client/live_fork.h"
 #include "fork/directory_fork.h"
 #include "fork/fork_copy.h"
+#include "fork/source_archive.h"
 #include "store/state_directories.h"
 
 namespace farpipe {
@@ -82,9 +84,18 @@ ForkResult ForkOutputDirectory(const TargetOptions& target, const ForkRequest& r
 ForkResult ForkRun(const ForkOptions& options, const ForkRequest& request) {
   const TargetOptions& target = options.target;
   const fs::path& directory = request.record_directory;
+  if (IsSourceArchive(target.target)) {
+    if (!options.output_directory.empty()) {
+      return CopyArchivedFork(request, target.target, options.output_directory);
+    }
+    throw Error(
+        "{} is an archive, which only its run writes to; pass --output for a side branch, or fork "
+        "the run's workers",
+        target.target);
+  }
   if (!options.output_directory.empty()) {
     if (directory.empty())
-      throw Error("--output needs a directory as TARGET, got {}", target.target);
+      throw Error("--output needs a directory or an archive as TARGET, got {}", target.target);
     return CopyFork(request, options.output_directory);
   }
   if (directory.empty()) return ForkWorkers(target, request);
@@ -135,7 +146,7 @@ void AddForkCommand(CLI::App& app) {
   AddTargetOptions(command, options->target);
   command.get_option("TARGET")->description(
       "The output directory of `train` or `launch`, a running worker's state directory, or "
-      "workers' addresses separated by commas");
+      "workers' addresses separated by commas. With --output, also an archive");
   command.add_option("CONFIG", options->config_path, "A TOML configuration for the fork");
   AddSetOption(command, request.overrides);
   CLI::Option* const step_option = AddForkStepOption(command, request.step);
@@ -152,12 +163,15 @@ void AddForkCommand(CLI::App& app) {
                 "Returns to the data that computed the step of --fork-at")
       ->needs(step_option);
   command.add_flag("--force", request.is_forced,
-                   "Repeats a fork that has taken effect, or forks a minority that may be stale");
+                   "Repeats a fork that has taken effect, or forks although workers are absent");
   command.add_flag("--dry-run", request.is_dry_run,
                    "Checks and describes the fork, and changes nothing");
   command.callback([options] {
     const ForkRequest complete_request = CreateRequest(*options);
-    PrintResult(ForkRun(*options, complete_request), complete_request);
+    const ForkResult result = ForkRun(*options, complete_request);
+    PrintResult(result, complete_request);
+    if (complete_request.is_dry_run || !options->output_directory.empty()) return;
+    ReportArchivedFork(options->target.target, options->target.secret_file, result.history);
   });
 }
 

@@ -20,8 +20,7 @@ struct GenerateOptions {
   int thread_count = 1;
 };
 
-void RunGenerate(const GenerateOptions& options) {
-  const StoredModel stored = options.model.LoadModel();
+void RunGenerate(const GenerateOptions& options, const StoredModel& stored) {
   std::optional<TokenizerFile> file = stored.SelectTokenizer(options.tokenizer_path);
   if (!file) throw Error("the tokenizer of this run is not recorded; pass --tokenizer");
   const std::optional<std::string> rules =
@@ -64,7 +63,10 @@ void AddGenerateCommand(CLI::App& app) {
   command->add_option("--seed", sampling.seed, "Equal seeds give equal text")
       ->capture_default_str();
   AddThreadsOption(*command, options->thread_count);
-  command->callback([options] { RunGenerate(*options); });
+  command->callback([options] {
+    options->model.ComputeWithModel(
+        [&](const StoredModel& model) { RunGenerate(*options, model); });
+  });
 }
 
 }  // namespace farpipe

@@ -5,6 +5,7 @@
 #include "cli/config_options.h"
 #include "fork/run_selection.h"
 #include "launcher/launch.h"
+#include "trainer/archived_run.h"
 
 namespace farpipe {
 
@@ -39,8 +40,9 @@ void AddLaunchCommand(CLI::App& app) {
                    "Writes all tasks and transfers to DIR/trace.json, for Perfetto");
   command.callback([config_options, options] {
     RefuseForkOptions(*config_options, {options->output_directory});
-    options->config =
-        SelectRun(config_options->Read(), options->output_directory, config_options->is_dry_run);
+    const Config given = config_options->Read();
+    AdoptArchivedRun(given, options->output_directory, config_options->is_dry_run);
+    options->config = SelectRun(given, options->output_directory, config_options->is_dry_run);
     options->is_dry_run = config_options->is_dry_run;
     options->thread_multiplier = config_options->thread_count;
     options->program_path = std::filesystem::read_symlink("/proc/self/exe");

@@ -1,5 +1,6 @@
 #include <fcntl.h>
 #include <fmt/core.h>
+#include <openssl/crypto.h>
 #include <sys/prctl.h>
 #include <unistd.h>
 
@@ -16,6 +17,7 @@
 #include "base/url_check.h"
 #include "cli/commands.h"
 #include "cli/version.h"
+#include "data/remote_buckets.h"
 
 namespace {
 
@@ -44,12 +46,17 @@ void FlushStandardOutput() {
 void AddUrlChecks(CLI::App& app) {
   const std::set<std::string> text_options = {"--prompt",     "--start-token", "--end-token",
                                               "--text-field", "--set",         "PROGRAM"};
+  const std::set<std::string> s3_options = {"evaluate --data", "evaluate SOURCE", "export SOURCE",
+                                            "fork TARGET", "generate SOURCE"};
   for (CLI::App* command : app.get_subcommands({})) {
     for (CLI::Option* option : command->get_options()) {
       if (text_options.contains(option->get_name())) continue;
       // A transform precedes the option's own checks.
-      option->transform([name = option->get_name()](const std::string& value) {
-        farpipe::CheckIsNotUrl(name, value);
+      const auto check = s3_options.contains(command->get_name() + " " + option->get_name())
+                             ? farpipe::CheckIsPathOrS3Url
+                             : farpipe::CheckIsNotUrl;
+      option->transform([name = option->get_name(), check](const std::string& value) {
+        check(name, value);
         return value;
       });
     }
@@ -70,13 +77,7 @@ int RunCommand(CLI::App& app, int argc, char** argv) {
   return 1;
 }
 
-}  // namespace
-
-int main(int argc, char** argv) {
-  // A process that has restarted itself is named "exe".
-  prctl(PR_SET_NAME, program_invocation_short_name);
-  ReserveStandardDescriptors();
-  FillNarrowingCache();
+int RunFarpipe(int argc, char** argv) {
   try {
     CLI::App app("Trains one language model as a pipeline across machines joined by slow links.",
                  "farpipe");
@@ -88,8 +89,10 @@ int main(int argc, char** argv) {
     farpipe::AddWorkerCommand(app);
     farpipe::AddStatusCommand(app);
     farpipe::AddStopCommand(app);
+    farpipe::AddForgetCommand(app);
     farpipe::AddForkCommand(app);
     farpipe::AddThrottleCommand(app);
+    farpipe::AddLimitSpeedCommand(app);
     farpipe::AddPlanCommand(app);
     farpipe::AddVerifyCommand(app);
     farpipe::AddPinCommand(app);
@@ -106,4 +109,18 @@ int main(int argc, char** argv) {
     farpipe::FlushLogLines();
     return 1;
   }
+}
+
+}  // namespace
+
+int main(int argc, char** argv) {
+  // A process that has restarted itself is named "exe".
+  prctl(PR_SET_NAME, program_invocation_short_name);
+  ReserveStandardDescriptors();
+  // A detached thread, such as the archiver's, may still be using OpenSSL or ending during exit.
+  OPENSSL_init_crypto(OPENSSL_INIT_NO_ATEXIT, nullptr);
+  FillNarrowingCache();
+  const int exit_code = RunFarpipe(argc, argv);
+  farpipe::StopRemoteReads();
+  return exit_code;
 }

@@ -3,6 +3,7 @@
 #include <CLI/CLI.hpp>
 
 #include "base/permissions.h"
+#include "base/url_check.h"
 #include "client/run_locator.h"
 #include "data/added_token_lists.h"
 #include "data/added_tokens.h"
@@ -19,6 +20,7 @@ namespace farpipe {
 std::vector<CheckpointSource> ModelOptions::ListSources() const {
   std::vector<CheckpointSource> holders;
   for (const std::string& source : sources) {
+    if (IsSourceArchive(source)) continue;
     const std::vector<CheckpointSource> found =
         secret_file.empty() ? ListDirectorySources(source) : ListWorkerSources(source, secret_file);
     holders.insert(holders.end(), found.begin(), found.end());
@@ -31,27 +33,54 @@ std::vector<CheckpointSource> ModelOptions::ListSources() const {
   return holders;
 }
 
-StoredModel ModelOptions::LoadModel() const {
+StoredModel ModelOptions::LoadModel(StateLoading loading) const {
   SelectVerifiedIsa();
-  const std::vector<CheckpointSource> holders = ListSources();
+  StoredModel model{.record_directories = sources};
+  std::vector<CheckpointSource> holders = ListSources();
+  for (std::string& source : model.record_directories) {
+    if (!IsSourceArchive(source)) continue;
+    std::shared_ptr<const SourceArchive>& archive = model.archives[source];
+    if (!archive) archive = std::make_shared<const SourceArchive>(source);
+    holders.push_back({source, std::bind_front(&SourceArchive::AnswerQuery, archive),
+                       [archive] { return ReadInputRecord(archive->record_directory()); }});
+    source = archive->record_directory();
+  }
   std::vector<CheckpointSource> input_sources;
-  for (const std::string& source : sources) {
+  for (const std::string& source : model.record_directories) {
     if (!secret_file.empty()) break;
     input_sources.push_back(
         {.name = source, .read_inputs = [&source] { return ReadInputRecord(source); }});
   }
   input_sources.insert(input_sources.end(), holders.begin(), holders.end());
   TokenizerCollector collector(std::move(input_sources));
-  CommittedStep committed =
-      LoadCommittedStep(holders, step > 0 ? std::optional(Step(step)) : std::nullopt, run);
+  model.step =
+      LoadCommittedStep(holders, step > 0 ? std::optional(Step(step)) : std::nullopt, run, loading);
   auto [tokenizer, error] =
-      collector.FindTokenizer(committed, [&] { return IdentifyDataTokenizer(committed); });
-  return {std::move(committed), std::move(tokenizer), std::move(error)};
+      collector.FindTokenizer(model.step, [&] { return model.IdentifyDataTokenizer(); });
+  model.tokenizer = std::move(tokenizer);
+  model.tokenizer_error = std::move(error);
+  return model;
+}
+
+void ModelOptions::ComputeWithModel(const std::function<void(const StoredModel&)>& compute) const {
+  if (std::ranges::all_of(sources, IsSourceArchive)) {
+    return compute(LoadModel(StateLoading::kOnDemand));
+  }
+  if (step > 0 || !secret_file.empty()) return compute(LoadModel(StateLoading::kAll));
+  try {
+    compute(LoadModel(StateLoading::kOnDemand));
+  } catch (const StateUnavailableError&) {
+    compute(LoadModel(StateLoading::kAll));
+  }
 }
 
 mode_t ModelOptions::ComputeDeniedOutputModes(const std::filesystem::path& output_path) const {
   if (!secret_file.empty()) return ComputeDeniedModes(secret_file, output_path);
   mode_t modes = 0;
+  for (const std::string& source : sources) {
+    if (IsSourceArchive(source) && !IsS3Url(source))
+      modes |= ComputeDeniedModes(source, output_path);
+  }
   for (const CheckpointSource& source : ListSources()) {
     const StoreReader reader(GetPosixFileSystem(), source.name);
     modes |= ComputeDeniedModes(reader.GetDirectory() / kCheckpointDirectoryName, output_path);
@@ -62,18 +91,20 @@ mode_t ModelOptions::ComputeDeniedOutputModes(const std::filesystem::path& outpu
   return modes;
 }
 
-DataConfig ModelOptions::ReadRecordedData() const {
-  for (const std::filesystem::path directory : sources) {
+DataConfig StoredModel::ReadRecordedData() const {
+  for (const std::filesystem::path directory : record_directories) {
     const std::filesystem::path path = directory / kResolvedConfigName;
     if (IsDirectoryTarget(directory) && exists(path)) return ReadConfig(path, {}).data;
   }
   return {};
 }
 
-DataTokenizer ModelOptions::IdentifyDataTokenizer(const CommittedStep& step) const {
+DataTokenizer StoredModel::IdentifyDataTokenizer() const {
+  // No release that lacked the copy has written an archive.
+  if (archives.size() == record_directories.size()) return {};
   try {
-    const RunInputs inputs =
-        OpenRunInputs({.definition = step.definition, .data = ReadRecordedData()}, sources.front());
+    const RunInputs inputs = OpenRunInputs(
+        {.definition = step.definition, .data = ReadRecordedData()}, record_directories.front());
     if (inputs.run_id == step.run_id) return inputs.dataset->tokenizer();
   } catch (const Error&) {
     // The model remains usable without its data.
@@ -121,9 +152,10 @@ std::optional<TokenizerFile> StoredModel::SelectTokenizer(const std::string& giv
 
 void AddModelOptions(CLI::App& command, ModelOptions& options) {
   command
-      .add_option("SOURCE", options.sources,
-                  "The output directory of train or launch, workers' state directories, or the "
-                  "address of any running worker")
+      .add_option(
+          "SOURCE", options.sources,
+          "The output directory of train or launch, workers' state directories, an archive, or the "
+          "address of any running worker")
       ->required();
   command.add_option("--secret-file", options.secret_file, "The run's secret, for an address")
       ->type_name("FILE");

@@ -1,8 +1,10 @@
 #include <CLI/CLI.hpp>
+#include <algorithm>
 #include <memory>
 #include <nlohmann/json.hpp>
 #include <utility>
 
+#include "base/memory_size.h"
 #include "base/text_file.h"
 #include "cli/commands.h"
 #include "cli/config_options.h"
@@ -50,25 +52,36 @@ Config ProposeWithRatios(const Config& config, double max_ratio, const Config& g
   return ResolveCompressionDefaults(ProposeRatios(placed, max_ratio, cost_model), given);
 }
 
+// Selects the exact backward pass if the default one would exceed `max_percent`.
+Config LimitSampling(Config config, double max_percent) {
+  std::string& backward = config.definition.training.backward;
+  if (backward == "sampled" && EstimateLossGapPercent(config.definition) > max_percent &&
+      config.given_settings.insert("training.backward").second) {
+    backward = "exact";
+  }
+  return config;
+}
+
 Config ProposeWithinLossGap(const Config& config, double max_percent, const Config& given,
                             StageCostModel& cost_model) {
   for (const double ratio : {64, 32, 8}) {
     Config uniform;
     std::optional<double> uniform_percent;
     try {
-      uniform = ApplyUniformRatio(config, ratio, given);
+      uniform = LimitSampling(ApplyUniformRatio(config, ratio, given), max_percent);
       uniform_percent = EstimateLossGapPercent(uniform.definition);
     } catch (const Error&) {
       continue;  // A step has too few tokens for this ratio.
     }
     if (!uniform_percent) continue;
-    Config proposal = ProposeWithRatios(config, ratio, given, cost_model);
+    Config proposal =
+        LimitSampling(ProposeWithRatios(config, ratio, given, cost_model), max_percent);
     const std::optional<double> percent = EstimateLossGapPercent(proposal.definition);
     if (percent && *percent <= max_percent) return proposal;
     // With trained ranks, the lower ratios have no estimate.
     if (!percent && *uniform_percent <= max_percent) return ProposePlacement(uniform, cost_model);
   }
-  return ProposeWithRatios(config, 1, given, cost_model);
+  return LimitSampling(ProposeWithRatios(config, 1, given, cost_model), max_percent);
 }
 
 Config ProposeConfig(const Config& config, const Config& given, const PlanOptions& options,
@@ -86,6 +99,10 @@ std::string FormatProposal(Config given, const Config& proposal, bool has_propos
   given.cluster = proposal.cluster;
   given.definition.model.layers_per_stage = proposal.definition.model.layers_per_stage;
   given.given_settings.insert("model.layers_per_stage");
+  if (proposal.given_settings.contains("training.backward")) {
+    given.definition.training.backward = proposal.definition.training.backward;
+    given.given_settings.insert("training.backward");
+  }
   if (has_proposed_ratios) {
     CompressionSettings& compression = given.definition.compression;
     compression.defaults = proposal.definition.compression.defaults;
@@ -128,9 +145,19 @@ void RunPlan(const PlanOptions& options) {
   SelectVerifiedIsa();
   Hardware hardware = options.hardware;
   hardware.busy_core_count = CountBusyCores(config);
+  for (const WorkerConfig& worker : config.cluster.workers) {
+    hardware.worker_thread_count = std::max(hardware.worker_thread_count, worker.threads);
+  }
+  if (hardware.memory_mib == 0 && !hardware.teraflops) {
+    hardware.memory_mib = options.profile_path.empty() ? GetMemorySizeBytes() >> 20
+                                                       : ReadProfileMemoryMib(options.profile_path);
+  }
   StageCostModel cost_model(hardware);
   const Config input = config;
   if (!options.predicts_only) config = ProposeConfig(config, given, options, cost_model);
+  const bool has_proposed_ratios = options.max_ratio != 0 || options.max_loss_gap_percent;
+  // The search has the embedding and the head of its first codec, whose sizes differ.
+  if (has_proposed_ratios) cost_model = StageCostModel(hardware);
   const std::vector<StageProfile> profiles =
       options.profile_path.empty() ? cost_model.GetStageProfiles(config.definition)
                                    : ReadStageProfiles(options.profile_path, config.definition);
@@ -138,13 +165,13 @@ void RunPlan(const PlanOptions& options) {
   if (!options.predicts_only) KeepFasterPlacement(input, cost_model, config, prediction);
   nlohmann::json plan = DescribePlan(config, prediction);
   plan["unused_workers"] = ListUnusedWorkers(input, prediction);
+  plan["memory_mib"] = hardware.memory_mib;
   if (options.prints_json) {
     fmt::print("{}\n", plan.dump(2));
   } else {
     fmt::print("{}:\n{}", options.predicts_only ? "As configured" : "Proposal", FormatPlan(plan));
   }
   if (options.output_path.empty()) return;
-  const bool has_proposed_ratios = options.max_ratio != 0 || options.max_loss_gap_percent;
   WriteTextFile(options.output_path, FormatProposal(given, config, has_proposed_ratios));
 }
 
@@ -205,6 +232,11 @@ void AddPlanCommand(CLI::App& app) {
                   "The write rate of a machine's disk")
       ->check(CLI::Range(1e-3, 1e9))
       ->capture_default_str();
+  command
+      .add_option("--memory-mib", options->hardware.memory_mib,
+                  "The memory of each machine; default: that of the machine whose cores are "
+                  "measured, or no limit with --teraflops")
+      ->check(CLI::Range(size_t{1}, size_t{1} << 30));
   command.add_flag("--json", options->prints_json, "Prints JSON, for scripts");
   command.callback([options] { RunPlan(*options); });
 }

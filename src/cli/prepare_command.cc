@@ -44,6 +44,10 @@ void RunPrepare(const PrepareArguments& arguments) {
     fmt::print("the end token occurs inside documents too, so token {} separates them\n",
                result.separator_id);
   }
+  if (result.answer_token_count > 0) {
+    fmt::print("answers: {} tokens; training.assistant_only_loss = true trains on those alone\n",
+               result.answer_token_count);
+  }
   if (!result.skipped_paths.empty()) {
     fmt::print("hidden, special or metadata files skipped: {}, such as {}\n",
                result.skipped_paths.size(), result.skipped_paths.front());
@@ -84,8 +88,13 @@ void AddPrepareCommand(CLI::App& app) {
       ->required();
   command->add_option("--vocab-size", options->vocab_size, "Maximum number of distinct tokens")
       ->check(CLI::Range(1, 1 << 20));
-  command->add_option("--tokenizer", options->tokenizer_path,
-                      "Use this SentencePiece model or tokenizer.json instead of training one");
+  CLI::Option* tokenizer =
+      command->add_option("--tokenizer", options->tokenizer_path,
+                          "Use this SentencePiece model or tokenizer.json instead of training one");
+  command
+      ->add_flag("--no-leading-space", options->omits_leading_space,
+                 "Train a tokenizer that puts no space before a document, as release 0.3.1 did")
+      ->excludes(tokenizer);
   command->add_option_function<std::string>(
       "--start-token",
       [options](const std::string& token) { options->document_tokens.start_token = token; },
@@ -97,14 +106,25 @@ void AddPrepareCommand(CLI::App& app) {
   command->add_flag("--parse-special-tokens", options->parses_special_tokens,
                     "Encode a special token that a document spells out as that token, as for "
                     "rendered chats; by default it stays text");
+  command
+      ->add_option("--add-special-token", options->added_special_tokens,
+                   "Adds this special token to the tokenizer; may be repeated")
+      ->type_name("TEXT")
+      ->allow_extra_args(false);
+  command
+      ->add_option("--chat-template", options->chat_template_path,
+                   "A Jinja template that replaces the tokenizer's")
+      ->check(CLI::ExistingFile);
   static const std::map<std::string, TextFormat> kFormats = {{"auto", TextFormat::kAutomatic},
                                                              {"text", TextFormat::kPlainText},
-                                                             {"jsonl", TextFormat::kJsonLines}};
+                                                             {"jsonl", TextFormat::kJsonLines},
+                                                             {"chat", TextFormat::kChats}};
   command
       ->add_option_function<std::string>(
           "--format",
           [options](const std::string& name) { options->reading.format = kFormats.at(name); },
-          "text: a document per file; jsonl: per line; default: by name and content")
+          "text: a document per file; jsonl: per line; chat: a list of messages per line or row; "
+          "default: by name and content")
       ->check(CLI::IsMember(kFormats));
   command->add_flag("--skip-bad-lines", arguments->skips_bad_lines,
                     "Skip and count lines that are not UTF-8, are not JSON or lack the field");

@@ -1,13 +1,13 @@
-// The subcommands that ask a running cluster: `status` and `stop`.
+// The subcommands that ask a running cluster: `status`, `stop` and `forget`.
 
-#include <fmt/core.h>
+#include <fmt/ranges.h>
 
 #include <CLI/CLI.hpp>
 #include <memory>
 
 #include "cli/commands.h"
 #include "cli/target_options.h"
-#include "client/run_locator.h"
+#include "client/forget_request.h"
 
 namespace farpipe {
 
@@ -40,6 +40,27 @@ void AddStopCommand(CLI::App& app) {
   command.callback([options] {
     const StatusDocument status = RunLocator(options->target, options->secret_file).StopRun();
     fmt::print("{}", FormatStopResult(status));
+  });
+}
+
+void AddForgetCommand(CLI::App& app) {
+  CLI::App& command =
+      *app.add_subcommand("forget", "Ends the alerts about workers whose machines have vanished");
+  command.footer(
+      "A forgotten worker that starts again is a member as before. Its disk may still exist, so "
+      "`fork` counts it as absent.\n\n"
+      "Example:\n  farpipe forget 198.51.100.1:7400 s3a s3b --secret-file secret");
+  const auto options = std::make_shared<TargetOptions>();
+  AddTargetOptions(command, *options);
+  const auto names = std::make_shared<std::set<WorkerName>>();
+  command.add_option("NAME", *names, "The names of unreachable workers")->required();
+  command.callback([options, names] {
+    RunLocator locator(options->target, options->secret_file);
+    if (const std::vector<std::string> errors = ForgetWorkers(locator, *names); !errors.empty()) {
+      throw Error("some workers still list {}, so repeat this command: {}", fmt::join(*names, ", "),
+                  fmt::join(errors, "; "));
+    }
+    fmt::print("Forgot worker {}.\n", fmt::join(*names, ", "));
   });
 }
 

@@ -1,10 +1,13 @@
+#include <unistd.h>
+
 #include <CLI/CLI.hpp>
 #include <atomic>
+#include <climits>
 #include <csignal>
 #include <memory>
 
+#include "base/child_process.h"
 #include "cli/commands.h"
-#include "launcher/child_process.h"
 #include "launcher/core_reservation.h"
 #include "launcher/speed_limiter.h"
 
@@ -14,6 +17,7 @@ namespace {
 struct ThrottleOptions {
   double speed = 1;
   int core_count = 1;
+  pid_t process_group = 0;
   std::vector<std::string> arguments;
 };
 
@@ -44,6 +48,18 @@ int RunThrottled(const ThrottleOptions& options) {
 }
 
 }  // namespace
+
+// Only `launch` runs it, and an empty group hides it from --help.
+void AddLimitSpeedCommand(CLI::App& app) {
+  CLI::App& command = *app.add_subcommand(kLimitSpeedCommand)->group("");
+  const auto options = std::make_shared<ThrottleOptions>();
+  command.add_option("GROUP", options->process_group)->check(CLI::Range(2, INT_MAX))->required();
+  command.add_option("SPEED", options->speed)->check(CLI::PositiveNumber)->required();
+  command.callback([options] {
+    const SpeedLimiter limiter(options->process_group, options->speed);
+    while (true) pause();
+  });
+}
 
 void AddThrottleCommand(CLI::App& app) {
   CLI::App& command = *app.add_subcommand(

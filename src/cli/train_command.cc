@@ -5,6 +5,7 @@
 #include "cli/config_options.h"
 #include "fork/run_selection.h"
 #include "model/fingerprint.h"
+#include "trainer/archived_run.h"
 #include "trainer/trainer.h"
 
 namespace farpipe {
@@ -27,8 +28,9 @@ void AddTrainCommand(CLI::App& app) {
       "--set training.steps=20");
   command->callback([options] {
     RefuseForkOptions(options->config, {options->output_directory});
-    const Config config =
-        SelectRun(options->config.Read(), options->output_directory, options->config.is_dry_run);
+    const Config given = options->config.Read();
+    AdoptArchivedRun(given, options->output_directory, options->config.is_dry_run);
+    const Config config = SelectRun(given, options->output_directory, options->config.is_dry_run);
     SelectVerifiedIsa();
     RunTraining(config, options->output_directory, options->config.thread_count,
                 options->config.is_dry_run);

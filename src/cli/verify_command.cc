@@ -31,6 +31,10 @@ void RunVerify(const VerifyOptions& options) {
   fmt::print("run {}: {} state directories, {} committed steps, {} checkpoints, {} events\n",
              report.run_id.ToHex(), report.worker_count, report.last_step, report.checkpoint_count,
              report.event_count);
+  if (report.run_index > 0) {
+    fmt::print("earlier runs were checked too, but these lines count only the events of run {}:\n",
+               report.run_index);
+  }
   fmt::print("promise 1: a save event or a checkpoint exists for {} of {} committed states\n",
              coverage.saved_state_count, report.committed_state_count);
   fmt::print("promise 2: an encode event exists for {} of {} decoded messages; {} refusals\n",

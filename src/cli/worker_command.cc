@@ -39,8 +39,9 @@ void AddNetworkOptions(CLI::App& command, WorkerOptions& options) {
 void AddWorkerCommand(CLI::App& app) {
   CLI::App& command = *app.add_subcommand("worker", "Runs one worker of a run");
   command.footer(
-      "Running the same command again rejoins the run. Exit status: 0 when the run is finished, 3\n"
-      "after `farpipe stop`, 1 after an error. See docs/deployment.md.\n\n"
+      "Running the same command again rejoins the run. Exit status: 0 when the run is finished, 5\n"
+      "when it is finished but not fully mirrored, 3 after `farpipe stop`, 1 after an error.\n"
+      "See docs/deployment.md.\n\n"
       "Example:\n"
       "  farpipe worker run.toml --name s3a --stage 3 --site central --state-dir state \\\n"
       "    --listen 0.0.0.0:7400 --advertise 203.0.113.7:7400 --join 198.51.100.1:7400 \\\n"
@@ -62,7 +63,7 @@ void AddWorkerCommand(CLI::App& app) {
       ->check(CLI::NonNegativeNumber);
   command
       .add_option("--memory-mib", options->memory_mib,
-                  "The memory for stages and activations; default: what this process may use")
+                  "The limit of the resident memory; default: what this process may use")
       ->check(CLI::Range(size_t{1}, size_t{1} << 30));
   command.add_option("--site", options->site, "Shared by the workers of one fast network")
       ->required();

@@ -72,6 +72,7 @@ class ClusterFork {
     const RunCommit checked_commit = SelectCheckedCommit();
     CheckHistoryIsKnown();
     if (!request_.step) CheckLastCommitIsKnown();
+    if (!request_.step) CheckAbsentWorkersAreNotAhead();
     const RunHistory history = history_;
     if (!request_.file_config.data.train.empty() ||
         std::ranges::any_of(ReadOverrides(request_.overrides).given_settings, IsDataSetting)) {
@@ -127,18 +128,38 @@ class ClusterFork {
     return !result_.absent_workers.empty() && std::ranges::none_of(contacts_, is_current);
   }
 
-  // Two majorities share a worker, so a second fork of such workers extends the first, unless that
-  // worker's disk was restored in between. An empty replacement knows only what its peers have told
-  // it, and does not count.
+  // No smaller quorum than all known workers proves that there is no later fork: the workers that
+  // two quorums share may have been restored from backups in between.
   void CheckHistoryIsKnown() const {
-    if (!MayBeStale() || request_.is_forced || holder_count_ > std::ssize(result_.absent_workers)) {
-      return;
-    }
+    if (!MayBeStale() || request_.is_forced) return;
     throw Error(
-        "only {} of the workers that answer hold checkpoints of the run, and {} may have a later "
-        "fork, so this one could split the run. Name or start more workers. If those are "
-        "retired, add --force and --fork-at STEP; the last commit here is step {}",
-        holder_count_, fmt::join(result_.absent_workers, ", "), last_step_);
+        "the workers that answer are paused or have not reached every stage since their start, and "
+        "{} may have a later fork, so this one could split the run. Name or start those too. If "
+        "they are retired, add --force and --fork-at STEP; the last commit here is step {}",
+        fmt::join(result_.absent_workers, ", "), last_step_);
+  }
+
+  // The absent workers may be only cut off, and have taken over the other stages. That is likely if
+  // they are the majority, or the only replicas of a stage.
+  void CheckAbsentWorkersAreNotAhead() const {
+    std::set<WorkerName> absent_names;
+    bool lacks_own_replica = false;
+    for (const RunLocator::Contact& contact : contacts_) {
+      const RunStatus& run = contact.status.run;
+      for (const WorkerStatus& worker : run.workers) {
+        if (worker.state != "unreachable" || routes_.contains(worker.name)) continue;
+        absent_names.insert(worker.name);
+        lacks_own_replica |= std::ranges::none_of(run.workers, [&](const WorkerStatus& other) {
+          return other.stage == worker.stage && routes_.contains(other.name);
+        });
+      }
+    }
+    if (!lacks_own_replica && absent_names.size() <= routes_.size()) return;
+    throw Error(
+        "{} may be only cut off, have taken over the other stages, and have later commits than "
+        "step {}; name those too, choose the step with --fork-at, or run `farpipe forget` if their "
+        "machines are gone",
+        fmt::join(absent_names, ", "), last_step_);
   }
 
   void CheckLastCommitIsKnown() const {
@@ -183,8 +204,8 @@ class ClusterFork {
     }
   }
 
-  // Also sets `history_`, `last_step_` and `holder_count_`. Throws Error if the workers belong to
-  // conflicting forks, or if one is stopping.
+  // Also sets `history_` and `last_step_`. Throws Error if the workers belong to conflicting forks,
+  // or if one is stopping.
   std::vector<CheckpointInventory> CollectInventories(bool delays_stop) {
     std::vector<ForkInventory> replies;
     QueryWorkers([&](const WorkerRoute& route) {
@@ -201,9 +222,6 @@ class ClusterFork {
       if (reply.history.size() > 1) MergeRunHistory(inventories.back().history, reply.history);
     }
     if (history_.empty()) throw Error("no worker that answers has joined a run");
-    holder_count_ = std::ranges::count_if(inventories, [](const CheckpointInventory& inventory) {
-      return !inventory.states.empty();
-    });
     last_step_ = std::max(history_.back().fork_step,
                           RetainedCommits(inventories, /*requires_all_stages=*/true).last_step());
     for (const ForkInventory& reply : replies) {
@@ -343,9 +361,8 @@ class ClusterFork {
   ThreadPool pool_{kMaxConcurrentQueries};
   std::mutex mutex_;
   std::map<WorkerName, WorkerRoute> routes_;
-  Step last_step_;            // The last commit that any worker has named.
-  RunHistory history_;        // The newest of any worker.
-  int64_t holder_count_ = 0;  // Of the workers that answer, and hold any checkpoint.
+  Step last_step_;      // The last commit that any worker has named.
+  RunHistory history_;  // The newest of any worker.
   ForkResult result_;
 };
 

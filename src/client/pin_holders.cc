@@ -119,6 +119,16 @@ fs::path FindSecretFile(const PinTargets& targets, const std::vector<fs::path>& 
       directories.front().string());
 }
 
+ArchiveStatus FetchArchiveStatus(const WorkerClient& client, const std::string& address,
+                                 const std::string& location) {
+  if (location.empty()) return {};
+  try {
+    return client.FetchStatus(address).archive;
+  } catch (const Error& error) {
+    return {.location = location, .error = error.what()};
+  }
+}
+
 }  // namespace
 
 PinInventory MergePinInventories(const std::vector<PinInventory>& inventories) {
@@ -190,6 +200,9 @@ void PinHolders::AddCluster(const std::string& addresses, const fs::path& secret
            (run.phase == "paused" || std::ranges::count(run.stages, "", &StageStatus::leader) == 0);
   };
   is_whole_run_ = found.errors.empty() && std::ranges::any_of(contacts, knows_all_workers);
+  archive_status_fetcher_ =
+      std::bind_front(FetchArchiveStatus, locator.client(), contacts.at(0).address,
+                      contacts.at(0).status.archive.location);
   if (!leased_steps.empty()) {
     lease_ = std::make_unique<RetentionLease>(locator.client(), leased_steps);
   }

@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "archive/archive_status.h"
 #include "client/retention_lease.h"
 #include "store/pin_inventory.h"
 
@@ -26,6 +27,9 @@ PinInventory ReadPinTargets(const PinTargets& targets);
 // deletes a checkpoint of the leased steps.
 class PinHolders {
  public:
+  // It may outlive this object. A worker that does not answer is an `error` of the result.
+  using ArchiveStatusFetcher = std::function<ArchiveStatus()>;
+
   // Throws Error if a target is invalid, or if a worker runs and none answers.
   PinHolders(const PinTargets& targets, const std::set<Step>& leased_steps);
 
@@ -40,6 +44,8 @@ class PinHolders {
   bool MayMissRunningWorkers() const { return lease_ != nullptr && !is_whole_run_; }
   // Whether the run is one of `train`, and so has one disk only.
   bool IsLocalRun() const { return is_local_run_; }
+  // Null unless a cluster is running.
+  const ArchiveStatusFetcher& archive_status_fetcher() const { return archive_status_fetcher_; }
 
  private:
   using Holder = std::function<PinInventory(const PinSet&)>;
@@ -52,6 +58,7 @@ class PinHolders {
   RunHistory named_history_;  // Of the named directories, and of the answers so far.
   std::unique_ptr<RetentionLease> lease_;
   std::vector<std::unique_ptr<DirectoryLock>> trainer_locks_;
+  ArchiveStatusFetcher archive_status_fetcher_;
   bool is_whole_run_ = false;
   bool is_local_run_ = false;
 };

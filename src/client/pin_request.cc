@@ -4,6 +4,7 @@
 
 #include <random>
 
+#include "client/archived_pins.h"
 #include "client/pin_listing.h"
 #include "client/run_locator.h"
 #include "store/step_selection.h"
@@ -122,19 +123,28 @@ PinResult ExecutePinRequest(const PinRequest& request) {
   if (request.steps.empty() && !request.removes) {
     return {ListSteps(request, ReadPinTargets(request.targets))};
   }
-  PinHolders holders(request.targets, request.removes ? std::set<Step>() : request.steps);
-  const PinInventory before = MergePinInventories(holders.AddPins({}));
+  auto holders = std::make_unique<PinHolders>(request.targets,
+                                              request.removes ? std::set<Step>() : request.steps);
+  const PinInventory before = MergePinInventories(holders->AddPins({}));
   const PinSet changes =
-      request.removes ? PlanRemovals(request, before) : PlanPins(request, holders, before);
-  const std::vector<PinInventory> answers = holders.AddPins(changes);
-  PinInventory after = MergePinInventories(answers);
+      request.removes ? PlanRemovals(request, before) : PlanPins(request, *holders, before);
+  const std::vector<PinInventory> answers = holders->AddPins(changes);
+  const PinInventory after = MergePinInventories(answers);
   PinResult result;
-  if (!request.removes) ConfirmPins(changes, after, holders, result);
-  if (!changes.empty() && answers.size() < 2 && !holders.IsLocalRun()) {
+  if (!request.removes) ConfirmPins(changes, after, *holders, result);
+  if (!changes.empty() && answers.size() < 2 && !holders->IsLocalRun()) {
     result.warnings.emplace_back(
         "no second worker has the change yet; the others learn it when they reach this one");
   }
   result.listing = ListSteps(request, after);
+  if (request.removes) return result;
+
+  const PinHolders::ArchiveStatusFetcher fetch_status = holders->archive_status_fetcher();
+  holders.reset();  // Retention must not wait for the archive.
+  const ArchivedPinReport report = ReportArchivedPins(request.targets, fetch_status, after,
+                                                      ListKeptSteps(changes, after.history));
+  result.listing += report.confirmation;
+  result.warnings.insert(result.warnings.end(), report.warnings.begin(), report.warnings.end());
   return result;
 }
 

@@ -21,8 +21,8 @@ struct PinResult {
 };
 
 // `farpipe pin`. Without warnings, the change is on two disks, or on that of `train`, and a holder
-// of every stage of each step has the pin. Throws Error, and leaves no new pin, if a step is known
-// to be incomplete.
+// of every stage of each step has the pin. The run's archive, if any, then has the new pins and
+// their steps. Throws Error, and leaves no new pin, if a step is known to be incomplete.
 PinResult ExecutePinRequest(const PinRequest& request);
 
 }  // namespace farpipe

@@ -288,6 +288,10 @@ RunLocator::Routes RunLocator::FindRoutes(const std::vector<Contact>& contacts,
       candidates[worker.name].push_back({worker.name, worker.address});
       if (is_reachable) candidates[worker.name].push_back({worker.name, contact.address, true});
     }
+    // Such a worker has kept its files, and may have met others since.
+    for (const WorkerStatus& worker : contact.status.run.departed_workers) {
+      if (includes_unreachable) candidates[worker.name].push_back({worker.name, worker.address});
+    }
   }
   std::erase_if(candidates, [&](const auto& entry) { return result.routes.contains(entry.first); });
   std::mutex mutex;

@@ -57,9 +57,11 @@ void AddUnjoinedWorkers(const fs::path& directory, StatusDocument& status) {
   std::vector<WorkerStatus> overdue_workers;
   std::vector<WorkerStatus> starting_workers;
   for (const WorkerConfig& config : ReadClusterWorkers(directory)) {
-    if (std::ranges::any_of(status.at("workers"), [&](const StatusDocument& worker) {
-          return worker.at("name") == config.name;
-        })) {
+    const auto has_name = [&](const StatusDocument& worker) {
+      return worker.at("name") == config.name;
+    };
+    if (std::ranges::any_of(status.at("workers"), has_name) ||
+        std::ranges::any_of(status.value("departed_workers", StatusDocument::array()), has_name)) {
       continue;
     }
     // A worker writes this file at each start.

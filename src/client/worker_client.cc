@@ -55,7 +55,20 @@ void WorkerClient::CheckRoute(const WorkerRoute& route) const {
 
 SharedBytes WorkerClient::QueryCheckpoints(const WorkerRoute& route,
                                            const CheckpointQuery& query) const {
-  return SharedBytes(SendOnRoute(route, Serialize(Query(query)), kDiskTimeout));
+  if (!query.state) return SharedBytes(SendOnRoute(route, Serialize(Query(query)), kDiskTimeout));
+  Bytes state;
+  for (DigestBuilder digest; digest.GetDigest() != query.state->digest;) {
+    const Query request = CheckpointQuery{query.state, state.size()};
+    const Bytes block = SendOnRoute(route, Serialize(request), kDiskTimeout);
+    if (block.empty()) {
+      throw Error("its checkpoint of stage {}, step {} is damaged: the state has another digest",
+                  query.state->stage, query.state->step);
+    }
+    state.reserve(kMaxQueryBlockCount * block.size());
+    state.insert(state.end(), block.begin(), block.end());
+    digest.Append(block);
+  }
+  return SharedBytes(std::move(state));
 }
 
 InputRecord WorkerClient::FetchInputs(const WorkerRoute& route) const {
@@ -90,6 +103,11 @@ void WorkerClient::StartFork(const WorkerRoute& route, const RunHistory& history
 void WorkerClient::UpdateLease(const WorkerRoute& route, const LeaseQuery& query) const {
   SendOnRoute(route, Serialize(Query(query)),
               query.waits_for_disk ? kDiskQueueTimeout : 2 * kStatusTimeout);
+}
+
+void WorkerClient::ForgetWorkers(const WorkerRoute& route,
+                                 const std::set<WorkerName>& names) const {
+  SendOnRoute(route, Serialize(Query(ForgetQuery{names})), 2 * kStatusTimeout);
 }
 
 PinInventory WorkerClient::AddPins(const WorkerRoute& route, const PinSet& pins) const {

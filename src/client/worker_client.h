@@ -50,6 +50,10 @@ struct PinQuery {
   PinSet pins;
   FARPIPE_FIELDS(pins)
 };
+struct ForgetQuery {
+  std::set<WorkerName> names;
+  FARPIPE_FIELDS(names)
+};
 struct InputsQuery {
   FARPIPE_FIELDS()
 };
@@ -63,8 +67,9 @@ struct AddressedQuery {
   Bytes request;            // An empty one has an empty reply.
   FARPIPE_FIELDS(destination, is_relayed, request)
 };
-using Query = std::variant<StatusQuery, CheckpointQuery, ForkInventoryQuery, ForkQuery,
-                           ForkCheckQuery, InputsQuery, AddressedQuery, LeaseQuery, PinQuery>;
+using Query =
+    std::variant<StatusQuery, CheckpointQuery, ForkInventoryQuery, ForkQuery, ForkCheckQuery,
+                 InputsQuery, AddressedQuery, LeaseQuery, PinQuery, ForgetQuery>;
 
 struct WorkerRoute {
   WorkerName name;
@@ -120,6 +125,8 @@ class WorkerClient {
   // Returns ReadPinInventory of the worker's state directory, once `pins`, which may be empty, are
   // durable there and no deletion affects their steps any more.
   PinInventory AddPins(const WorkerRoute& route, const PinSet& pins) const;
+  // Calls Node::ForgetWorker for each of `names`.
+  void ForgetWorkers(const WorkerRoute& route, const std::set<WorkerName>& names) const;
 
  private:
   Bytes SendOnRoute(const WorkerRoute& route, Bytes request, Duration timeout) const;

@@ -15,8 +15,10 @@
 #include "base/ids.h"
 #include "codec/errors.h"
 #include "codec/layout.h"
+#include "codec/loss_mask.h"
 #include "kernels/matrix.h"
 #include "kernels/number_format.h"
+#include "kernels/projected_rows.h"
 #include "kernels/thread_pool.h"
 
 namespace farpipe {
@@ -62,8 +64,9 @@ struct EncodedActivations {
 
 struct DecodedActivations {
   std::vector<int32_t> tokens;  // sequence_length + 1 IDs per sequence, all below vocab_size.
-  Matrix<float> hidden;
+  Matrix<float> hidden;         // From DecodeActivationCodes: the codes, with `rank` columns.
   std::shared_ptr<ReceiverPass> pass;  // Null for validation.
+  LossMask loss_mask;
 };
 
 // Thread-safe for distinct passes. No result depends on `pool` or on the instruction set. Decoders
@@ -79,7 +82,8 @@ class BoundaryCodec {
   // Owner, per microbatch. `kind` is kActivation (`step` is the version's) or kValidation.
   EncodedActivations EncodeActivations(const CodecPtr& version, MessageKind kind, Step step,
                                        Microbatch microbatch, std::span<const int32_t> tokens,
-                                       std::span<const float> hidden, ThreadPool& pool) const;
+                                       std::span<const float> hidden, ThreadPool& pool,
+                                       LossMask loss_mask = {}) const;
   // Succeeds at most once per pass.
   Matrix<float> DecodeGradient(OwnerPass& pass, ByteSpan message, ThreadPool& pool) const;
   // After DecodeGradient. Repeatable.
@@ -99,6 +103,20 @@ class BoundaryCodec {
   // After EncodeGradient. Repeatable.
   Terms ComputeReceiverTerms(const ReceiverPass& pass, ThreadPool& pool) const;
 
+  // Training on a subspace, for a caller that projects and expands by itself. Decoded codes are
+  // along the forward axes, and a `sample` holds the rows of GetProjectorRows.
+  RowSelection GetProjectorRows(Microbatch microbatch) const;
+  EncodedActivations EncodeActivationCodes(const CodecPtr& version, Step step,
+                                           Microbatch microbatch, std::span<const int32_t> tokens,
+                                           ProjectedRows hidden, ThreadPool& pool,
+                                           LossMask loss_mask = {}) const;
+  DecodedActivations DecodeActivationCodes(const CodecPtr& version, Step step,
+                                           Microbatch microbatch, ByteSpan message,
+                                           ThreadPool& pool) const;
+  SharedBytes EncodeGradientCodes(ReceiverPass& pass, ProjectedRows gradient,
+                                  ThreadPool& pool) const;
+  Matrix<float> DecodeGradientCodes(OwnerPass& pass, ByteSpan message, ThreadPool& pool) const;
+
   // Both are empty on an uncompressed boundary.
   std::vector<TermShape> ListOwnerTerms() const;
   std::vector<TermShape> ListReceiverTerms() const;
@@ -108,7 +126,7 @@ class BoundaryCodec {
   size_t GetStateSizeBytes() const;
 
   // Receiver, per step.
-  CodecPtr DecodeVersion(Step step, SharedBytes bytes) const;
+  CodecPtr DecodeVersion(Step step, SharedBytes bytes, ThreadPool& pool) const;
   // `sums` are the totals of ComputeReceiverTerms over `step`; empty for step 0. Never returns an
   // empty result.
   Bytes EncodeFeedback(Step step, const Terms& sums) const;

@@ -123,17 +123,6 @@ Matrix<float> CodecVersion::ComputeDecoder(DirectionIndex direction, ThreadPool&
   return ComputeWeightedBasis(direction, Weighting::kUndo, pool);
 }
 
-void CodecVersion::ProjectRows(DirectionIndex direction, const Operand& rows,
-                               MatrixView<float> output, ThreadPool& pool) const {
-  projections_.at(direction).MultiplyFromLeft(rows, output, pool);
-}
-
-void CodecVersion::ExpandRows(DirectionIndex direction, const Operand& rows,
-                              MatrixView<float> output, ThreadPool& pool) const {
-  expansions_.at(sensitivities_.empty() ? kForward : direction)
-      .MultiplyFromLeft(rows, output, pool);
-}
-
 void CodecVersion::PackFactors(const CodecContext& context, ThreadPool& pool) {
   // Axis weights come only with quantizers whose noise is far above the rounding to bf16.
   const bool is_weighted = !sensitivities_.empty();
@@ -202,8 +191,7 @@ std::span<const float> GetProjector(const CodecVersion& codec) {
   return codec.GetBasis(kForward).span();
 }
 
-CodecPtr BoundaryCodec::DecodeVersion(Step step, SharedBytes bytes) const {
-  ThreadPool pool;
+CodecPtr BoundaryCodec::DecodeVersion(Step step, SharedBytes bytes, ThreadPool& pool) const {
   return std::make_shared<const CodecVersion>(*context_, step, std::move(bytes), pool);
 }
 

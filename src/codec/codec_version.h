@@ -31,12 +31,14 @@ class CodecVersion {
   // except for activations with axis weights.
   Matrix<float> ComputeEncoder(DirectionIndex direction, ThreadPool& pool) const;
   Matrix<float> ComputeDecoder(DirectionIndex direction, ThreadPool& pool) const;
-  // The products of each message. A gradient is expanded from the forward coordinates, by the
-  // transpose of the forward projection.
-  void ProjectRows(DirectionIndex direction, const Operand& rows, MatrixView<float> output,
-                   ThreadPool& pool) const;
-  void ExpandRows(DirectionIndex direction, const Operand& rows, MatrixView<float> output,
-                  ThreadPool& pool) const;
+  // The right factors of each message's products. A gradient is expanded from the forward
+  // coordinates, by the transpose of the forward projection.
+  const PackedFactor& GetProjection(DirectionIndex direction) const {
+    return projections_.at(direction);
+  }
+  const PackedFactor& GetExpansion(DirectionIndex direction) const {
+    return expansions_.at(sensitivities_.empty() ? kForward : direction);
+  }
   // In bf16, from the backward to the forward coordinates, if the two differ.
   const PackedMatrix& gradient_rotation() const { return gradient_rotation_; }
   const std::optional<TokenMeans>& token_means() const { return token_means_; }

@@ -25,6 +25,7 @@ struct PipelineShape {
   std::vector<int> parent_ranks;
   bool lowers_scalar_bits = false;  // The scalar quantizer too gives up bits to keep those ranks.
   bool keeps_ranks_with_bits = false;  // Those ranks apply even if the settings give `bits`.
+  bool has_loss_mask = false;          // Each forward message carries a LossMask.
 
   int GetRowCount() const { return microbatch_size * sequence_length; }
   // Each sequence has one more token than rows: the last row's target.

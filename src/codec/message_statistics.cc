@@ -71,7 +71,8 @@ Terms CollectStatistics(const CodecContext& context, const CodecVersion& version
                         const QuantizationResult& result, ThreadPool& pool) {
   const Direction& direction = context.directions.at(index);
   Terms terms(direction.terms.size());
-  const double coded_energy = ComputeEnergy(values.coded, pool);
+  const double coded_energy =
+      values.coded_energy ? *values.coded_energy : ComputeEnergy(values.coded, pool);
   const bool is_transformed =
       index == kForward && (context.layout.has_axis_weights || direction.remainder_term);
   std::vector<float>& metrics = terms[*direction.metrics_term];

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <span>
 
 #include "codec/codec_context.h"
@@ -8,10 +9,11 @@ namespace farpipe {
 
 // One message before quantization.
 struct MessageValues {
-  ConstMatrixView<float> input;  // Before projection.
+  ConstMatrixView<float> input;  // Before projection; possibly only a sample of the rows.
   double input_energy = 0;
   std::span<const int32_t> row_tokens;
-  ConstMatrixView<float> coded;  // What the quantizer received.
+  ConstMatrixView<float> coded;        // What the quantizer received.
+  std::optional<double> coded_energy;  // Saves a pass over `coded` if it is known.
 };
 
 // Returns the terms that the sender of a message contributes, with the projector's left empty. Each

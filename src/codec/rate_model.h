@@ -6,6 +6,7 @@
 
 #include "codec/entropy_coder.h"
 #include "codec/scale_model.h"
+#include "kernels/projected_rows.h"
 
 namespace farpipe {
 
@@ -24,12 +25,6 @@ constexpr int SelectContext(int level, bool is_dithered) {
 }
 
 // Rows first, first + interval, ..., `count` in all.
-struct RowSelection {
-  size_t first = 0;
-  size_t count = 0;
-  size_t interval = 1;
-};
-
 // Predicts the entropy-coded size of rows from their scale model alone.
 class RateModel {
  public:

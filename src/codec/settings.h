@@ -50,6 +50,9 @@ struct CompressionSettings {
   // A `transform` code never decodes a row of activations to zero
   // (journal/bug-l200-gradient-overflow.md).
   bool fill_zero_rows = true;
+  // Multiplies a boundary's bases into the neighbouring weights, which saves fenmark 14%. Off for
+  // narrow models and small steps, which it slows by up to 11% (journal/folded-bases.md).
+  bool fold_bases = false;
   // The projector learns from one row in this many, which saves that share of two products.
   int projector_row_interval = 1;
   // The initial projector and the anchors' expansion select coordinates, instead of being dense.
@@ -69,7 +72,8 @@ struct CompressionSettings {
   FARPIPE_FIELDS(defaults, boundaries, standard_model, weighted_axes, error_diffusion,
                  projector_row_interval, calibration_steps, anchor_rank, anchor_learning_rate,
                  anchor_rate_scale, axis_aligned, projector_step, anchors, learn_projector,
-                 compact_axes, high_rank, reserve_validation, unit_slope, fill_zero_rows)
+                 compact_axes, high_rank, reserve_validation, unit_slope, fill_zero_rows,
+                 fold_bases)
 };
 
 }  // namespace farpipe

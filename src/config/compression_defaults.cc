@@ -89,8 +89,28 @@ void SetDefaultHighRank(RunDefinition& definition) {
 void SetDefaultProjectorRowInterval(RunDefinition& definition) {
   constexpr int64_t kMinSampleRowCount = 16384;
   constexpr int64_t kMaxInterval = 8;
+  // In a wide model with large steps, half of that sample saves 1% (journal/folded-bases.md).
+  if (definition.model.hidden_size >= 512 &&
+      definition.GetTokensPerStep() >= kMaxInterval * kMinSampleRowCount) {
+    definition.compression.projector_row_interval = 2 * kMaxInterval;
+    return;
+  }
   definition.compression.projector_row_interval = static_cast<int>(
       std::clamp<int64_t>(definition.GetTokensPerStep() / kMinSampleRowCount, 1, kMaxInterval));
+}
+
+// The projector's rows are also computed unfolded, and the costs of each microbatch's weight
+// gradients grow with the hidden size. journal/folded-bases.md has the break-even points.
+void SetDefaultFoldBases(RunDefinition& definition) {
+  constexpr int kMinHiddenSize = 512;
+  constexpr int kMinMicrobatchTokenCount = 1024;
+  constexpr int kMinRowInterval = 4;
+  CompressionSettings& compression = definition.compression;
+  const int hidden_size = definition.model.hidden_size;
+  compression.fold_bases =
+      !compression.standard_model && hidden_size >= kMinHiddenSize &&
+      compression.projector_row_interval >= kMinRowInterval &&
+      definition.GetTokensPerMicrobatch() >= std::max(kMinMicrobatchTokenCount, hidden_size);
 }
 
 void SetDefaultCalibrationSteps(RunDefinition& definition) {

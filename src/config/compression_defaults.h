@@ -19,6 +19,8 @@ void SetDefaultCompactAxes(RunDefinition& definition);
 void SetDefaultHighRank(RunDefinition& definition);
 // A projector needs only a sample of a large step's rows.
 void SetDefaultProjectorRowInterval(RunDefinition& definition);
+// Folding saves time only in wide layers of a subspace model with large steps and microbatches.
+void SetDefaultFoldBases(RunDefinition& definition);
 // Only trained weights have principal axes for a projector to find.
 void SetDefaultCalibrationSteps(RunDefinition& definition);
 // Narrows the anchor tables of a large vocabulary, so that their size does not grow with it.

@@ -11,6 +11,7 @@
 #include "base/text_file.h"
 #include "base/url_check.h"
 #include "config/config_source.h"
+#include "config/loss_estimate.h"
 #include "config/settings_table.h"
 
 namespace farpipe {
@@ -77,23 +78,27 @@ std::string EscapeGlob(const std::string& text) {
 
 // Only a relative path needs `base_directory`, which may have been deleted.
 void ResolvePaths(Config& config, const std::filesystem::path& base_directory) {
-  const auto get_base = [&](std::string_view setting_name, const std::string& relative_path) {
-    CheckIsNotUrl(setting_name, relative_path);
+  const auto is_relative = [](std::string_view setting_name, const std::string& path) {
+    CheckIsPathOrS3Url(setting_name, path);
+    return !path.starts_with('/') && !IsS3Url(path);
+  };
+  const auto get_base = [&] {
     std::error_code error;
     std::filesystem::path base = std::filesystem::weakly_canonical(base_directory, error);
     if (!error) return base;
     throw Error("cannot resolve a relative path against the directory {}: {}",
                 base_directory.string(), error.message());
   };
-  std::string& weights_path = config.data.initial_weights;
-  if (!weights_path.empty() && !weights_path.starts_with('/')) {
-    weights_path = get_base("data.initial_weights", weights_path) / weights_path;
+  for (const auto& [name, path] :
+       {std::pair("checkpoint.archive", &config.runtime.archive),
+        std::pair("data.initial_weights", &config.data.initial_weights)}) {
+    if (!path->empty() && is_relative(name, *path)) *path = get_base() / *path;
   }
   for (const auto& [name, patterns] : {std::pair("data.train", &config.data.train),
                                        std::pair("data.validation", &config.data.validation)}) {
     for (std::string& pattern : *patterns) {
-      if (pattern.starts_with('/')) continue;
-      pattern = std::filesystem::path(EscapeGlob(get_base(name, pattern))) / pattern;
+      if (!is_relative(name, pattern)) continue;
+      pattern = std::filesystem::path(EscapeGlob(get_base())) / pattern;
     }
   }
 }
@@ -229,7 +234,7 @@ std::vector<std::string> ListGivenSettings(Config config) {
 }
 
 bool IsDataSetting(const std::string& name) {
-  return name.starts_with("data.") && name != "data.initial_weights";
+  return name.starts_with("data.") && name != "data.initial_weights" && name != "data.cache_mib";
 }
 
 std::vector<std::string> ListDataSettings(Config config) {
@@ -252,6 +257,9 @@ void ResolveDefinition(Config& config, const RunDefinition* stored) {
         is_inherited ? stored->training.validation_microbatches : 0;
   }
   ValidateDefinition(config.definition);
+  if (stored == nullptr && !config.given_settings.contains("training.backward")) {
+    SetDefaultBackward(config.definition);
+  }
 }
 
 Config ParseConfig(std::string_view text, const std::filesystem::path& base_directory,

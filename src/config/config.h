@@ -18,6 +18,7 @@ struct DataConfig {
   // The share of the sequences of each pattern of `train`. If empty, they form one source.
   std::vector<double> train_weights;
   std::string initial_weights;  // An absolute path, or empty.
+  int cache_mib = 4096;         // Disk space for the parts of s3:// files that have been read.
 };
 
 // A worker without a home stage hosts the stages that need it.

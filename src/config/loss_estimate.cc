@@ -6,6 +6,7 @@
 
 #include <algorithm>
 #include <array>
+#include <climits>
 #include <cmath>
 
 #include "config/compression_defaults.h"
@@ -15,9 +16,14 @@ namespace farpipe {
 namespace {
 
 constexpr double kLimitPercent = 3;
+constexpr double kSampledBackwardPercent = 0.3;
 constexpr double kMeasuredBoundaryCount = 7;
 constexpr int kMinMeasuredWidth = 64;
-constexpr int kMaxMeasuredWidth = 576;
+constexpr int kMaxFittedWidth = 576;
+constexpr int kMaxMeasuredWidth = 1024;
+// One short run of each method at that width, with sampling (journal/loss-study-plan-0.4.md).
+constexpr double kWideStandardPercent = 0.2;
+constexpr double kWideSubspacePercent = 2.3;
 // A layout's ratio is at or slightly above the configured one.
 constexpr double kRatioTolerance = 1.05;
 
@@ -101,6 +107,9 @@ bool HasDefaultCodec(const RunDefinition& definition, const CompressionLayout& l
       setting.set_default(reference);
     }
   }
+  // Earlier releases let the projector learn from more rows.
+  defaults.projector_row_interval =
+      std::min(defaults.projector_row_interval, given.projector_row_interval);
   const CompressionLayout expected = ResolveCompression(defaults, definition.GetPipelineShape());
   return layout.boundaries == expected.boundaries && layout.anchor_ranks == expected.anchor_ranks &&
          given.anchor_learning_rate == defaults.anchor_learning_rate &&
@@ -129,16 +138,15 @@ bool ChangesTrainedSubspaces(const RunDefinition& definition, const CompressionL
   return false;
 }
 
-}  // namespace
-
-std::optional<double> EstimateLossGapPercent(const RunDefinition& definition) {
+// The part of the gap that compression causes, for a model of at most `max_width`.
+std::optional<double> EstimateCompressionGapPercent(const RunDefinition& definition,
+                                                    int max_width) {
   const CompressionLayout layout =
       ResolveCompression(definition.compression, definition.GetPipelineShape());
   if (ChangesTrainedSubspaces(definition, layout)) return std::nullopt;
   if (std::ranges::none_of(layout.boundaries, &BoundaryLayout::IsCompressed)) return 0;
   const int width = definition.model.hidden_size;
-  if (width < kMinMeasuredWidth || width > kMaxMeasuredWidth ||
-      !HasDefaultCodec(definition, layout)) {
+  if (width < kMinMeasuredWidth || width > max_width || !HasDefaultCodec(definition, layout)) {
     return std::nullopt;
   }
   BoundaryGap total;
@@ -151,6 +159,50 @@ std::optional<double> EstimateLossGapPercent(const RunDefinition& definition) {
   return total.noise_percent + total.rank_percent;
 }
 
+// Above the fitted widths, the estimate is at least the measured gap per compressed boundary.
+double ComputeMinGapPercent(const RunDefinition& definition) {
+  if (definition.model.hidden_size <= kMaxFittedWidth) return 0;
+  double percent = 0;
+  for (const BoundaryLayout& boundary :
+       ResolveCompression(definition.compression, definition.GetPipelineShape()).boundaries) {
+    if (!boundary.IsCompressed()) continue;
+    percent += boundary.is_standard ? kWideStandardPercent : kWideSubspacePercent;
+  }
+  return percent / kMeasuredBoundaryCount;
+}
+
+}  // namespace
+
+bool IsSampledBackwardMeasured(const RunDefinition& definition) {
+  return definition.optimizer.name == "muon" && definition.GetNumberFormat() == NumberFormat::kInt8;
+}
+
+// Sampling saves a fifth of the CPU time. It is off where its loss is unmeasured, and where even a
+// small cost could exceed the 3% limit; turn it on there if time matters more than that limit
+// (journal/sampled-backward-default.md). The gap of compression shows no trend with the width, so
+// wider models count as the widest measured one.
+void SetDefaultBackward(RunDefinition& definition) {
+  constexpr int kMinSampledWidth = 256;
+  constexpr int64_t kMinSampledTokensPerStep = 8192;
+  constexpr double kMaxCompressionGapPercent = 2;
+  definition.training.backward = "exact";
+  if (!IsSampledBackwardMeasured(definition) || definition.model.hidden_size < kMinSampledWidth ||
+      definition.GetTokensPerStep() < kMinSampledTokensPerStep) {
+    return;
+  }
+  const std::optional<double> percent = EstimateCompressionGapPercent(definition, INT_MAX);
+  if (percent && *percent <= kMaxCompressionGapPercent) definition.training.backward = "sampled";
+}
+
+std::optional<double> EstimateLossGapPercent(const RunDefinition& definition) {
+  const std::optional<double> percent =
+      EstimateCompressionGapPercent(definition, kMaxMeasuredWidth);
+  const bool is_sampled = definition.training.backward != "exact";
+  if (!percent || (is_sampled && !IsSampledBackwardMeasured(definition))) return std::nullopt;
+  return std::max(*percent + (is_sampled ? kSampledBackwardPercent : 0),
+                  ComputeMinGapPercent(definition));
+}
+
 std::string DescribeLossRisk(const RunDefinition& definition) {
   if (ChangesTrainedSubspaces(
           definition, ResolveCompression(definition.compression, definition.GetPipelineShape()))) {
@@ -158,6 +210,13 @@ std::string DescribeLossRisk(const RunDefinition& definition) {
         "Notice: this run moves, adds or discards a projector of data.initial_weights, which may "
         "raise the validation loss by much more than {:g}%. To avoid that, keep the "
         "model.layers_per_stage and the compressed boundaries of the exported run.",
+        kLimitPercent);
+  }
+  if (definition.training.backward == "sampled" && !IsSampledBackwardMeasured(definition)) {
+    return fmt::format(
+        "Notice: the runs in docs/benchmarks.md cover training.backward = \"sampled\" only with "
+        "Muon in int8. The validation loss may end more than {:g}% above that of exact, "
+        "uncompressed training.",
         kLimitPercent);
   }
   const std::optional<double> percent = EstimateLossGapPercent(definition);

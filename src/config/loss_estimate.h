@@ -7,9 +7,16 @@
 
 namespace farpipe {
 
-// Estimates by how many percent compression raises the validation loss, from the runs of
-// docs/benchmarks.md. Returns nothing if a boundary has a ratio or settings that those runs do not
-// cover.
+// Whether the runs of docs/benchmarks.md cover sampling with this optimizer and precision.
+bool IsSampledBackwardMeasured(const RunDefinition& definition);
+
+// Selects the sampled backward pass where it has been measured, and where compression leaves enough
+// of the 3% limit (journal/sampled-backward-default.md). `definition` is valid, and has all other
+// defaults.
+void SetDefaultBackward(RunDefinition& definition);
+
+// Estimates by how many percent compression and sampling raise the validation loss, from the runs
+// of docs/benchmarks.md. Returns nothing for a ratio or settings that those runs do not cover.
 std::optional<double> EstimateLossGapPercent(const RunDefinition& definition);
 
 // Returns the notice for the start of a run whose loss may be more than 3% above that of

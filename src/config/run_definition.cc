@@ -194,7 +194,8 @@ PipelineShape RunDefinition::GetPipelineShape() const {
           .validation_share = ComputeValidationShare(*this),
           .parent_ranks = origin.fork.ranks.empty() ? origin.initial_ranks : origin.fork.ranks,
           .lowers_scalar_bits = origin.fork.lowers_scalar_bits || !origin.initial_ranks.empty(),
-          .keeps_ranks_with_bits = origin.fork.keeps_ranks_with_bits};
+          .keeps_ranks_with_bits = origin.fork.keeps_ranks_with_bits,
+          .has_loss_mask = training.assistant_only_loss};
 }
 
 StageShape RunDefinition::GetStageShape(Stage stage) const {
@@ -223,7 +224,8 @@ StageShape RunDefinition::GetStageShape(Stage stage) const {
           .layer_count = static_cast<size_t>(*layer_count),
           .has_embedding = stage.value() == 0,
           .has_head = stage.value() == GetStageCount() - 1,
-          .number_format = GetNumberFormat()};
+          .number_format = GetNumberFormat(),
+          .is_backward_sampled = training.backward == "sampled"};
 }
 
 void SetDefaultPrecision(RunDefinition& definition) {
@@ -266,6 +268,10 @@ void ValidateDefinition(const RunDefinition& definition) {
         "training.precision = \"int8\" supports attention heads of at most {} elements, got {}; "
         "set it to \"bf16\"",
         kMaxInt8BlockSize, definition.model.GetHeadSize());
+  }
+  if (definition.optimizer.decay_steps > training.steps) {
+    throw Error("optimizer.decay_steps ({}) must be at most training.steps ({})",
+                definition.optimizer.decay_steps, training.steps);
   }
   const std::vector<int>& range = training.skip_batches;
   if (!range.empty() && (range.size() != 2 || range[0] > range[1])) {

@@ -67,10 +67,15 @@ struct TrainingSettings {
   int update_delay = 0;
   std::string precision = "bf16";   // Of the operands of matrix products: "bf16" or "int8".
   int int8_version = kInt8Version;  // Only stored for "int8".
+  // "exact", or "sampled": the gradients of attention and of the logits are unbiased estimates.
+  std::string backward = "exact";
   // The weight of logsumexp(logits)^2 in the objective, which keeps the logits of long runs from
   // drifting. It is off because short runs gain nothing; 1e-4 is usual. See
   // journal/architectures.md.
   double z_loss = 0;
+  // Trains and validates on the tokens of the assistant's answers alone. It is off because only
+  // token files of chats mark them.
+  bool assistant_only_loss = false;
   // Stops attention after each end_of_document_token, which saves the masked work. It is off
   // because it needs that token's ID and changes the loss that runs are compared by; turn it on for
   // documents that are much shorter than a sequence. See journal/architectures.md.

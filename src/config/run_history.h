@@ -25,7 +25,15 @@ struct RunRecord {
   // Overrides of the [data] table, for commands whose own paths name an earlier run's data.
   std::vector<std::string> data_overrides;
   Mixture mixture;  // Empty if it was not known when the record was made.
-  FARPIPE_FIELDS(run_id, definition, data_digest, parent_index, fork_step, data_overrides, mixture)
+  // `fork --output` made it, so it does not replace the earlier runs in their archive.
+  bool is_side_branch = false;
+  // Release 0.3.1 or an earlier one made this fork, and would have kept all steps of earlier runs.
+  bool is_legacy_fork = false;
+  // This record was taken from the archive. A directory that was restored from there may have made
+  // the fork, without the run's workers, so they keep the steps that it abandons.
+  bool is_from_archive = false;
+  FARPIPE_FIELDS(run_id, definition, data_digest, parent_index, fork_step, data_overrides, mixture,
+                 is_side_branch, is_legacy_fork, is_from_archive)
 };
 
 // The original run and its forks, in the order of their creation. The last one is the current run.

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cstdint>
 #include <string>
+#include <vector>
 
 namespace farpipe {
 
@@ -14,6 +15,11 @@ struct RuntimeSettings {
   int snapshot_every = 100;  // Steps between snapshots, which are mirrored to a second site.
   int keep_snapshots = 4;    // The newest snapshots that are kept.
   int history_mib = 16384;   // Disk space per stage for older snapshots, at widening intervals.
+  std::string archive;       // An absolute directory, s3://BUCKET/PREFIX, or empty for none.
+  bool is_archive_off_site = false;  // Whether a directory counts as a site. A bucket always does.
+  int archive_keep_snapshots = 8;    // The newest archived snapshots that are kept.
+  // The program and arguments to run after each archived snapshot. It never comes from a peer.
+  std::vector<std::string> archive_command;
 
   // [runtime]
   // Stored activations per worker; beyond it they are recomputed. -1 means what the machine has.
@@ -27,6 +33,8 @@ struct RuntimeSettings {
   // How long a worker keeps a further stage that is no longer needed. 0 keeps every worker that has
   // a home stage to that stage.
   int rebalance_delay_ms = 60000;
+  // The timeout for saving and handing over a worker's states after SIGTERM. 0 exits at once.
+  int grace_period_ms = 25000;
   int socket_buffer_bytes = 0;  // 0 leaves the size to the kernel.
   int event_log_mib = 64;       // Disk space of each worker's event log.
 };

@@ -2,14 +2,15 @@ find_package(fmt REQUIRED)
 find_package(nlohmann_json REQUIRED)
 find_path(UTF8CPP_INCLUDE_DIRECTORY utf8.h PATH_SUFFIXES utf8cpp REQUIRED)
 find_path(PROTOZERO_INCLUDE_DIRECTORY protozero/pbf_reader.hpp REQUIRED)
-farpipe_add_library(data farpipe_kernels ${CMAKE_DL_LIBS})
+farpipe_add_library(data farpipe_kernels farpipe_objects)
 target_link_libraries(farpipe_data PRIVATE nlohmann_json::nlohmann_json OpenSSL::Crypto
                                            ${ZLIB_LIBRARY} ${ZSTD_LIBRARY})
 target_include_directories(farpipe_data SYSTEM PRIVATE ${UTF8CPP_INCLUDE_DIRECTORY})
 
 # The program carries the Python client.
-set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS python_client.py)
+set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS python_client.py chat_template.py)
 file(READ python_client.py PYTHON_CLIENT_SOURCE)
+file(READ chat_template.py CHAT_TEMPLATE_SOURCE)
 configure_file(python_client_source.h.in python_client_source.h @ONLY)
 target_include_directories(farpipe_data PRIVATE ${PROJECT_BINARY_DIR}/src)
 

@@ -51,16 +51,18 @@ bool IsHeldOut(uint64_t document_hash, double validation_fraction) {
 }
 
 CorpusWriter::CorpusWriter(std::filesystem::path directory, const TokenizerIdentity& tokenizer,
-                           int32_t max_shard_tokens, double validation_fraction)
+                           int32_t max_shard_tokens, double validation_fraction,
+                           bool has_prompt_flags)
     : directory_(std::move(directory)),
       tokenizer_(tokenizer),
       max_shard_tokens_(max_shard_tokens),
       validation_fraction_(validation_fraction),
+      has_prompt_flags_(has_prompt_flags),
       writers_(CreateWriters()) {}
 
 CorpusWriter::Writers CorpusWriter::CreateWriters() const {
-  return {{directory_ / "train", tokenizer_, max_shard_tokens_},
-          {directory_ / "val", tokenizer_, max_shard_tokens_}};
+  return {{directory_ / "train", tokenizer_, max_shard_tokens_, has_prompt_flags_},
+          {directory_ / "val", tokenizer_, max_shard_tokens_, has_prompt_flags_}};
 }
 
 void CorpusWriter::StartDocument(uint64_t hash) {

@@ -19,7 +19,7 @@ bool IsHeldOut(uint64_t document_hash, double validation_fraction);
 class CorpusWriter {
  public:
   CorpusWriter(std::filesystem::path directory, const TokenizerIdentity& tokenizer,
-               int32_t max_shard_tokens, double validation_fraction);
+               int32_t max_shard_tokens, double validation_fraction, bool has_prompt_flags);
 
   int64_t train_token_count() const { return writers_.train.token_count(); }
   int64_t validation_token_count() const { return writers_.validation.token_count(); }
@@ -50,6 +50,7 @@ class CorpusWriter {
   TokenizerIdentity tokenizer_;
   int32_t max_shard_tokens_;
   double validation_fraction_;
+  bool has_prompt_flags_;
   Writers writers_;
   bool is_held_out_ = false;
   int64_t document_count_ = 0;

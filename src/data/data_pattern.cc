@@ -12,6 +12,8 @@
 #include <set>
 
 #include "base/error.h"
+#include "base/url_check.h"
+#include "data/remote_pattern.h"
 
 namespace farpipe {
 namespace {
@@ -106,6 +108,7 @@ fs::path CompletePattern(const fs::path& pattern) {
 }  // namespace
 
 std::vector<std::string> ExpandPattern(const std::string& pattern) {
+  if (IsS3Url(pattern)) return ExpandRemotePattern(pattern);
   std::error_code error;
   if (std::filesystem::is_regular_file(pattern, error)) return {pattern};
   directory_error.clear();
@@ -137,6 +140,7 @@ std::vector<std::string> ExpandPatterns(const std::vector<std::string>& patterns
 }
 
 std::string GetLegacyPattern(std::string pattern) {
+  if (IsS3Url(pattern)) return pattern;
   for (size_t index = pattern.find(kAnyDepth); index != std::string::npos;
        index = pattern.find(kAnyDepth, index + 1)) {
     if (index == 0 || pattern[index - 1] != '\\') pattern.erase(index, 1);
@@ -145,6 +149,7 @@ std::string GetLegacyPattern(std::string pattern) {
 }
 
 std::vector<std::string> ExpandPatternDirectory(const std::string& pattern) {
+  if (IsS3Url(pattern)) return {};
   const fs::path directory = CompletePattern(pattern).parent_path();
   if (std::error_code ignored;
       directory.empty() || std::filesystem::is_directory(directory, ignored)) {

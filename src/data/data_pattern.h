@@ -6,7 +6,7 @@
 namespace farpipe {
 
 // Returns the sorted paths that the glob `pattern` matches. Throws Error if there is none, or if a
-// directory that might hold a match cannot be read.
+// directory that might hold a match cannot be read. The pattern may be an s3:// URL.
 //
 // The component `**` matches any number of directories, and as the last one every file below them.
 // Like `*`, it skips hidden names. It follows symbolic links, and visits each directory once.
@@ -17,7 +17,7 @@ std::vector<std::string> ExpandPatterns(const std::vector<std::string>& patterns
 // Returns `pattern` with the meaning that it had up to release 0.3.1, where `**` was `*`.
 std::string GetLegacyPattern(std::string pattern);
 
-// Returns the paths that the directory part of `pattern` matches, whether or not they hold a match.
+// Returns the local paths that the directory part of `pattern` matches, with or without a match.
 std::vector<std::string> ExpandPatternDirectory(const std::string& pattern);
 
 }  // namespace farpipe

@@ -4,7 +4,9 @@
 #include <set>
 
 #include "data/added_tokens.h"
+#include "data/corpus_directory.h"
 #include "data/document_tokens.h"
+#include "data/local_directory.h"
 #include "data/tokenizer_merge.h"
 
 namespace farpipe {
@@ -59,8 +61,13 @@ std::vector<TokenizerFile> ReadCorpusTokenizers(const std::vector<Shard>& shards
     const std::filesystem::path directory = std::filesystem::path(shard.file->name()).parent_path();
     if (!directories.insert(directory).second) continue;
     const auto path = FindTokenizerFile(directory);
-    TokenizerFile file =
-        path ? ReadTokenizerFile(*path) : TokenizerFile{.name = shard.file->name()};
+    TokenizerFile file{.name = shard.file->name()};
+    ReadLocalDirectory(directory, [&](const LocalDirectory& local) {
+      CheckCorpusIsComplete(local.path());
+      if (!path) return;
+      file = ReadTokenizerFile(local.path() / path->filename());
+      file.name = *path;
+    });
     if (shard.tokenizer && (shard.tokenizer->layout || (path && !file.document_tokens))) {
       file.document_tokens = GetDocumentTokens(*shard.tokenizer);
     }
@@ -191,9 +198,13 @@ void AdoptDocumentTokens(const TokenizerIdentity& identity, TokenizerFile& file)
 
 void AdoptCheckpointTokenizer(const std::filesystem::path& checkpoint_directory,
                               DataTokenizer& tokenizer) {
-  const FileContents files = ReadSourceFiles(checkpoint_directory);
-  const auto checkpoint =
-      ReadCheckpointTokenizer(checkpoint_directory, files, tokenizer.FindDigest());
+  FileContents files;
+  std::optional<TokenizerFile> checkpoint;
+  ReadLocalDirectory(checkpoint_directory, [&](const LocalDirectory& local) {
+    files = ReadSourceFiles(local.path());
+    checkpoint = ReadCheckpointTokenizer(local.path(), files, tokenizer.FindDigest());
+    if (checkpoint) checkpoint->name = local.RestoreNames(checkpoint->name);
+  });
   if (checkpoint) CheckSameVocabulary(tokenizer, *checkpoint);
   if (tokenizer.file) {
     MergeCheckpointSettings(files, checkpoint, *tokenizer.file);

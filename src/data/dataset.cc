@@ -17,8 +17,6 @@
 namespace farpipe {
 namespace {
 
-constexpr const char* kIndexDirectoryName = "data_index";
-
 // Returns the stride nearest above count / golden ratio that is coprime to `count`. Its multiples
 // visit all of [0, count), and every prefix of them is close to evenly spaced.
 uint64_t ChooseSpreadingStride(uint64_t count) {
@@ -28,10 +26,13 @@ uint64_t ChooseSpreadingStride(uint64_t count) {
 }
 
 void AppendWindow(const TokenStream& stream, int64_t position, const SamplingSettings& settings,
-                  std::vector<int32_t>& tokens) {
+                  PromptFlags flags, std::vector<int32_t>& tokens) {
   const size_t row_size = settings.sequence_length + 1;
   tokens.resize(tokens.size() + row_size);
-  stream.ReadTokens(position, std::span(tokens).last(row_size));
+  const std::span<int32_t> row = std::span(tokens).last(row_size);
+  stream.ReadTokens(position, row);
+  if (flags == PromptFlags::kKept) return;
+  for (int32_t& token : row) token &= ~kPromptFlag;
 }
 
 void CheckTokenCount(int64_t token_count, std::string_view name, const SamplingSettings& settings) {
@@ -56,24 +57,20 @@ std::vector<uint64_t> QuantizeWeights(const DataSources& sources) {
   return quantized;
 }
 
-std::pair<dev_t, ino_t> GetFileId(const Shard& shard) {
-  return {shard.file->status().st_dev, shard.file->status().st_ino};
-}
-
 void CheckFilesAreDistinct(const std::vector<Shard>& shards, std::string_view setting_name) {
-  std::set<std::pair<dev_t, ino_t>> file_ids;
+  std::set<std::string> file_ids;
   for (const Shard& shard : shards) {
-    if (file_ids.insert(GetFileId(shard)).second) continue;
+    if (file_ids.insert(shard.file->GetFileId()).second) continue;
     throw Error("{} matches {} twice, which would repeat its tokens; name each file once",
                 setting_name, shard.file->name());
   }
 }
 
 void CheckDisjoint(const std::vector<Shard>& train, const std::vector<Shard>& validation) {
-  std::map<std::pair<dev_t, ino_t>, std::string> names;
-  for (const Shard& shard : validation) names[GetFileId(shard)] = shard.file->name();
+  std::map<std::string, std::string> names;
+  for (const Shard& shard : validation) names[shard.file->GetFileId()] = shard.file->name();
   for (const Shard& shard : train) {
-    if (const auto entry = names.find(GetFileId(shard)); entry != names.end()) {
+    if (const auto entry = names.find(shard.file->GetFileId()); entry != names.end()) {
       throw Error(
           "data.train and data.validation both match {}{}; validation must be held out from "
           "training",
@@ -212,6 +209,8 @@ Dataset Dataset::OpenFiles(const DataSources& sources, const FileSelection& sele
       CheckRunAddedTokens(sources.record_directory, tokenizer);
       CheckValidationIsNoCopy(std::span(shards).first(train_shard_count), validation.shards());
     }
+  } catch (const RemoteReadError&) {
+    throw;
   } catch (const Error& error) {
     if (sources.record_directory.empty() ||
         ContradictsRecord(sources.record_directory, tokenizer)) {
@@ -222,9 +221,8 @@ Dataset Dataset::OpenFiles(const DataSources& sources, const FileSelection& sele
   if (!new_data_error.empty() && used_data.empty()) throw NewDataError("{}", new_data_error);
 
   const auto open_stream = [&](ShardSequence& files) {
-    const std::filesystem::path& directory = sources.record_directory;
     return TokenStream(std::move(files), settings.vocab_size,
-                       directory.empty() ? directory : directory / kIndexDirectoryName,
+                       {sources.record_directory, sources.peer_inputs, sources.max_download_bytes},
                        report_progress);
   };
   std::vector<Source> train;
@@ -235,7 +233,7 @@ Dataset Dataset::OpenFiles(const DataSources& sources, const FileSelection& sele
     throw NewDataError("{}", new_data_error);
   }
   dataset.lineage_ = sources.lineage;
-  dataset.file_list_ = dataset.ListFiles(sources.record_directory);
+  dataset.file_list_ = dataset.ListFiles(sources);
   return dataset;
 }
 
@@ -256,11 +254,15 @@ int64_t Dataset::train_token_count() const {
   return count;
 }
 
-TokenFileList Dataset::ListFiles(const std::filesystem::path& record_directory) const {
-  const InputRecord record = record_directory.empty()
-                                 ? InputRecord()
-                                 : ReadStoredInputs(record_directory, InputKind::kTokenFiles);
-  for (const TokenFileList& list : ParseTokenFileLists(record)) {
+TokenFileList Dataset::ListFiles(const DataSources& sources) const {
+  std::vector<TokenFileList> lists;
+  if (!sources.record_directory.empty()) {
+    lists = ParseTokenFileLists(ReadStoredInputs(sources.record_directory, InputKind::kTokenFiles));
+  }
+  if (sources.peer_inputs) {
+    std::ranges::move(ParseTokenFileLists(*sources.peer_inputs), std::back_inserter(lists));
+  }
+  for (const TokenFileList& list : lists) {
     bool has_layout = list.data_digest == digest_;
     for (size_t index = 0; has_layout && index < list.sources.size(); ++index) {
       has_layout = HasRecordedLayout(GetStream(index).files(), list.sources[index]);
@@ -281,40 +283,77 @@ void Dataset::SaveRecord(const std::filesystem::path& directory) const {
   UpdateTokenizerRecord(directory, lineage_, &tokenizer_, lacks_chat_settings);
   WriteTokenFileList(directory, file_list_);
   WriteMixtureRecord(directory, digest_, mixture_);
-  const std::filesystem::path index_directory = directory / kIndexDirectoryName;
+  const std::filesystem::path index_directory = GetIndexDirectory(directory);
   std::filesystem::create_directory(index_directory);
-  std::set<std::filesystem::path> paths = {validation_.SaveIndex(index_directory)};
-  for (const Source& source : sources_) paths.insert(source.stream.SaveIndex(index_directory));
+  std::set<std::filesystem::path> paths = {validation_.SaveIndex(directory)};
+  for (const Source& source : sources_) paths.insert(source.stream.SaveIndex(directory));
   for (const auto& entry : std::filesystem::directory_iterator(index_directory)) {
     const std::filesystem::path& path = entry.path();
     if (path.extension() == ".blocks" && !paths.contains(path)) std::filesystem::remove(path);
   }
 }
 
-std::vector<int32_t> Dataset::ReadTrainingSequences(uint64_t first_sequence_index,
-                                                    int count) const {
+Dataset::Window Dataset::LocateTrainingWindow(uint64_t sequence_index) const {
+  const SourceRow row =
+      LocateRow(mixture_, settings_.mixture_start, settings_.sequence_length, sequence_index);
+  const TokenStream& stream = sources_[row.source_index].stream;
+  return {&stream,
+          LocateWindow(row, stream.token_count(), settings_.sequence_length, settings_.seed)};
+}
+
+bool Dataset::PrefetchSequences(uint64_t first_sequence_index, int count, bool is_urgent) const {
+  bool has_begun = true;
+  for (int i = 0; i < count; ++i) {
+    const auto [stream, position] = LocateTrainingWindow(first_sequence_index + i);
+    if (!stream->PrefetchTokens(position, settings_.sequence_length + 1, is_urgent))
+      has_begun = false;
+  }
+  return has_begun;
+}
+
+// A replica usually gets the same microbatches in the next step. After a wrong prediction, its
+// share has changed, and probably includes the next microbatch too.
+void Dataset::ReadAhead(uint64_t first_sequence_index, int count) const {
+  if (std::ranges::none_of(sources_, &TokenStream::is_remote, &Source::stream)) return;
+  if (!PrefetchSequences(first_sequence_index, count, /*is_urgent=*/true)) {
+    PrefetchSequences(first_sequence_index + count, count, /*is_urgent=*/false);
+  }
+  PrefetchSequences(first_sequence_index + settings_.sequences_per_step, count,
+                    /*is_urgent=*/false);
+}
+
+std::vector<int32_t> Dataset::ReadTrainingSequences(uint64_t first_sequence_index, int count,
+                                                    PromptFlags flags) const {
   FARPIPE_CHECK(!sources_.empty());
+  ReadAhead(first_sequence_index, count);
   std::vector<int32_t> tokens;
   for (int i = 0; i < count; ++i) {
-    const SourceRow row = LocateRow(mixture_, settings_.mixture_start, settings_.sequence_length,
-                                    first_sequence_index + i);
-    const TokenStream& stream = sources_[row.source_index].stream;
-    AppendWindow(stream,
-                 LocateWindow(row, stream.token_count(), settings_.sequence_length, settings_.seed),
-                 settings_, tokens);
+    const auto [stream, position] = LocateTrainingWindow(first_sequence_index + i);
+    AppendWindow(*stream, position, settings_, flags, tokens);
   }
   return tokens;
 }
 
-std::vector<int32_t> Dataset::ReadValidationMicrobatch(Microbatch microbatch) const {
+std::vector<int32_t> Dataset::ReadValidationMicrobatch(Microbatch microbatch,
+                                                       PromptFlags flags) const {
   FARPIPE_CHECK(microbatch.value() >= 0 && validation_.token_count() > 0);
   const uint64_t window_count = CountWindows(validation_.token_count(), settings_.sequence_length);
   const uint64_t stride = ChooseSpreadingStride(window_count);
+  const auto locate_window = [&](int index) {
+    const uint64_t row =
+        static_cast<uint64_t>(microbatch.value()) * settings_.microbatch_size + index;
+    return static_cast<int64_t>(__uint128_t{row} * stride % window_count) *
+           settings_.sequence_length;
+  };
+  constexpr int kReadAheadRowCount = 8;
+  for (int i = 0; validation_.is_remote() && i < settings_.microbatch_size + kReadAheadRowCount;
+       ++i) {
+    validation_.PrefetchTokens(locate_window(i), settings_.sequence_length + 1,
+                               /*is_urgent=*/i < settings_.microbatch_size);
+  }
   std::vector<int32_t> tokens;
   for (int i = 0; i < settings_.microbatch_size; ++i) {
-    const uint64_t row = static_cast<uint64_t>(microbatch.value()) * settings_.microbatch_size + i;
-    const auto window = static_cast<int64_t>(__uint128_t{row} * stride % window_count);
-    AppendWindow(validation_, window * settings_.sequence_length, settings_, tokens);
+    AppendWindow(validation_, locate_window(i), settings_, flags, tokens);
   }
   return tokens;
 }

@@ -22,6 +22,7 @@ struct SamplingSettings {
   int microbatch_size = 1;  // sequences
   int sequence_length = 0;
   MixtureStart mixture_start;
+  int64_t sequences_per_step = 0;  // How far ahead files in a bucket are read.
 };
 
 struct DataSources {
@@ -36,6 +37,9 @@ struct DataSources {
   RunLineage lineage;
   // The run has accepted its data before, and the caller compares the digests.
   bool is_existing_run = false;
+  // For files in a bucket. See IndexSources.
+  std::shared_ptr<const InputRecord> peer_inputs;
+  int64_t max_download_bytes = std::numeric_limits<int64_t>::max();
 };
 
 // The files of one source, or of the validation data.
@@ -64,6 +68,9 @@ class NewDataError : public Error {
 };
 
 Digest ComputeDataDigest(const Mixture& mixture, Digest validation_digest);
+
+// Whether the tokens of chats keep their kPromptFlag.
+enum class PromptFlags : uint8_t { kRemoved, kKept };
 
 // The training and validation tokens of a run. Immutable and thread-safe. A read throws Error if a
 // file has changed since the start.
@@ -116,11 +123,13 @@ class Dataset {
   // tokens, the weights and the SamplingSettings. The sources take turns by their weights.
   // Each epoch of a source visits every window of sequence_length targets once, in an order keyed
   // by the seed and the epoch.
-  std::vector<int32_t> ReadTrainingSequences(uint64_t first_sequence_index, int count) const;
+  std::vector<int32_t> ReadTrainingSequences(uint64_t first_sequence_index, int count,
+                                             PromptFlags flags = PromptFlags::kRemoved) const;
 
   // Independent of the seed. Any microbatches 0..n-1 are spread over the whole validation set, and
   // repeat a window only once all windows are used.
-  std::vector<int32_t> ReadValidationMicrobatch(Microbatch microbatch) const;
+  std::vector<int32_t> ReadValidationMicrobatch(Microbatch microbatch,
+                                                PromptFlags flags = PromptFlags::kRemoved) const;
 
  private:
   struct Source {
@@ -131,8 +140,17 @@ class Dataset {
   Dataset(std::vector<Source> sources, TokenStream validation, DataTokenizer tokenizer,
           const SamplingSettings& settings);
 
-  // Reuses a list in `record_directory` that has the layout of these files.
-  TokenFileList ListFiles(const std::filesystem::path& record_directory) const;
+  // Reuses a recorded list that has the layout of these files.
+  TokenFileList ListFiles(const DataSources& sources) const;
+
+  struct Window {
+    const TokenStream* stream;
+    int64_t position;
+  };
+  Window LocateTrainingWindow(uint64_t sequence_index) const;
+  // Returns whether the download of all of these rows had begun before.
+  bool PrefetchSequences(uint64_t first_sequence_index, int count, bool is_urgent) const;
+  void ReadAhead(uint64_t first_sequence_index, int count) const;
 
   std::vector<Source> sources_;
   Mixture mixture_;

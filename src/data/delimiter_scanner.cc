@@ -20,6 +20,9 @@ DelimiterScanner::DelimiterScanner(const Tokenizer& tokenizer, const DocumentTok
       separators_.push_back(create_candidate(id));
     }
   }
+  // It remains a candidate only for chats whose template never renders it.
+  if (vocabulary.IsSpecial(tokens.start_id) && tokens.start_id != tokens.end_id)
+    separators_.push_back(start_);
 }
 
 void DelimiterScanner::AddPassage(const Passage& passage) {
@@ -28,6 +31,8 @@ void DelimiterScanner::AddPassage(const Passage& passage) {
   const auto occurs_in = [](const Candidate& candidate, std::string_view part) {
     return !candidate.text.empty() && part.find(candidate.text) != std::string_view::npos;
   };
+  // A chat has only the start token that its template renders.
+  if (!passage.answer_ranges.empty() && !text.starts_with(start_.text)) start_ = {};
   if (occurs_in(start_, text.substr(passage.starts_document ? 1 : 0))) start_ = {};
   if (occurs_in(end_, text.substr(0, text.size() - (passage.ends_document ? 1 : 0)))) end_ = {};
   std::erase_if(separators_,

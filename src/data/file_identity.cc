@@ -4,6 +4,7 @@
 #include <set>
 
 #include "base/error.h"
+#include "data/remote_file.h"
 
 namespace farpipe {
 
@@ -20,9 +21,12 @@ FileIdentity ReadIdentity(const Shard& shard) {
 std::vector<CandidateFile> ReadCandidates(const std::vector<std::string>& paths) {
   std::vector<CandidateFile> candidates;
   for (const std::string& path : paths) {
+    PrefetchHeaders(paths, candidates.size());
     CandidateFile& candidate = candidates.emplace_back(CandidateFile{path});
     try {
       candidate.identity = ReadIdentity(OpenShard(path));
+    } catch (const RemoteReadError&) {
+      throw;
     } catch (const Error&) {
       continue;  // The caller reports it if the run needs this file.
     }

@@ -1,5 +1,7 @@
 #include "data/input_record.h"
 
+#include <algorithm>
+#include <array>
 #include <regex>
 
 #include "base/error.h"
@@ -12,18 +14,23 @@ namespace {
 
 namespace fs = std::filesystem;
 
+// By InputKind.
+constexpr std::array<std::string_view, 3> kKindNames = {"tokenizer", "files", "blocks"};
+
 std::string FormatReference(const InputReference& reference) {
-  return fmt::format("{}-{}-{}-{}", reference.kind == InputKind::kTokenizer ? "tokenizer" : "files",
+  return fmt::format("{}-{}-{}-{}",
+                     kKindNames[static_cast<size_t>(reference.kind) % kKindNames.size()],
                      reference.owner.ToHex(), reference.rank, reference.digest.ToHex());
 }
 
 std::optional<InputReference> ParseReference(const std::string& name) {
-  static const std::regex kPattern(R"((tokenizer|files)-([0-9a-f]{32})-(\d{1,4})-([0-9a-f]{32}))");
+  static const std::regex kPattern(
+      R"((tokenizer|files|blocks)-([0-9a-f]{32})-(\d{1,4})-([0-9a-f]{32}))");
   std::smatch fields;
   if (!std::regex_match(name, fields, kPattern)) return std::nullopt;
-  return InputReference{fields[1] == "tokenizer" ? InputKind::kTokenizer : InputKind::kTokenFiles,
-                        Digest::ParseHex(fields.str(2)), std::stoi(fields.str(3)),
-                        Digest::ParseHex(fields.str(4))};
+  const auto kind_index = std::ranges::find(kKindNames, fields.str(1)) - kKindNames.begin();
+  return InputReference{static_cast<InputKind>(kind_index), Digest::ParseHex(fields.str(2)),
+                        std::stoi(fields.str(3)), Digest::ParseHex(fields.str(4))};
 }
 
 }  // namespace

@@ -7,12 +7,13 @@
 
 namespace farpipe {
 
-enum class InputKind : uint8_t { kTokenizer, kTokenFiles };
+enum class InputKind : uint8_t { kTokenizer, kTokenFiles, kBlockIndex };
 
 // Names an object of an InputRecord.
 struct InputReference {
   InputKind kind = InputKind::kTokenizer;
-  Digest owner;  // A tokenizer's RunLineage::key, or the digest of the data in the token files.
+  // A tokenizer's RunLineage::key, the digest of the data in the token files, or an index's key.
+  Digest owner;
   int rank = 0;  // Of a tokenizer: how complete its settings are.
   Digest digest;
   FARPIPE_FIELDS(kind, owner, rank, digest)

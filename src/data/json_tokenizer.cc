@@ -35,6 +35,7 @@ class JsonTokenizer : public Tokenizer {
 
   std::vector<std::vector<int32_t>> EncodeBatch(
       std::span<const TokenizerInput> inputs) const override {
+    if (!inputs.empty() && !inputs.front().answer_ranges.empty()) return EncodeChats(inputs);
     std::vector<std::string> texts;
     for (const TokenizerInput& input : inputs) {
       if (!input.starts_document) texts.emplace_back(SelectContext(input));
@@ -65,6 +66,15 @@ class JsonTokenizer : public Tokenizer {
   }
 
  private:
+  std::vector<std::vector<int32_t>> EncodeChats(std::span<const TokenizerInput> inputs) const {
+    std::vector<std::vector<int32_t>> tokens;
+    for (const TokenizerInput& input : inputs) {
+      tokens.push_back(UnpackTokens(
+          CallIdleClient("encode_chat", {input.text, input.answer_ranges}, "encode a chat").at(0)));
+    }
+    return tokens;
+  }
+
   std::vector<std::string> LoadInClient(PythonClient& client) const {
     const bool parses_special_tokens = parsing_rules_ || file_.ParsesSpecialTokens();
     return client.CallFunction("load_tokenizer",

@@ -12,7 +12,7 @@ namespace {
 
 // Returns the header, a Python literal such as {'descr': '<u2', 'fortran_order': False, 'shape':
 // (3, 4), }, without spaces and with single quotes. Writers differ in both, and in the keys' order.
-std::string ReadDictionary(const ReadOnlyFile& file, NumpyHeader& header) {
+std::string ReadDictionary(const DataFile& file, NumpyHeader& header) {
   constexpr int64_t kVersionOffset = 6;
   constexpr int64_t kLengthOffset = 8;
   constexpr uint32_t kMaxHeaderBytes = 1 << 20;
@@ -34,7 +34,7 @@ std::string ReadDictionary(const ReadOnlyFile& file, NumpyHeader& header) {
   return text.size() <= kMaxDictionaryBytes ? text : "";
 }
 
-std::string FindValue(const ReadOnlyFile& file, const std::string& dictionary, const char* key,
+std::string FindValue(const DataFile& file, const std::string& dictionary, const char* key,
                       const char* value_pattern) {
   std::smatch match;
   if (!std::regex_search(dictionary, match,
@@ -44,7 +44,7 @@ std::string FindValue(const ReadOnlyFile& file, const std::string& dictionary, c
   return match[1];
 }
 
-void ParseType(const ReadOnlyFile& file, const std::string& type, NumpyHeader& header) {
+void ParseType(const DataFile& file, const std::string& type, NumpyHeader& header) {
   static const std::regex kTypePattern("([<>|=]?)(?:([iu])([1248])|(u?)int(8|16|32|64))");
   std::smatch parts;
   if (!std::regex_match(type, parts, kTypePattern)) {
@@ -57,7 +57,7 @@ void ParseType(const ReadOnlyFile& file, const std::string& type, NumpyHeader& h
 
 }  // namespace
 
-NumpyHeader ReadNumpyHeader(const ReadOnlyFile& file) {
+NumpyHeader ReadNumpyHeader(const DataFile& file) {
   NumpyHeader header;
   const std::string dictionary = ReadDictionary(file, header);
   ParseType(file, FindValue(file, dictionary, "descr", "'([^']*)'"), header);

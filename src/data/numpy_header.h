@@ -4,7 +4,7 @@
 #include <string_view>
 #include <vector>
 
-#include "data/read_only_file.h"
+#include "data/data_file.h"
 
 namespace farpipe {
 
@@ -22,6 +22,6 @@ struct NumpyHeader {
 };
 
 // Throws Error if the header is malformed, or describes other elements than integers.
-NumpyHeader ReadNumpyHeader(const ReadOnlyFile& file);
+NumpyHeader ReadNumpyHeader(const DataFile& file);
 
 }  // namespace farpipe

@@ -3,9 +3,11 @@
 #include <utf8.h>
 
 #include <algorithm>
+#include <nlohmann/json.hpp>
 #include <regex>
 
 #include "base/error.h"
+#include "data/chat_renderer.h"
 #include "data/json_record.h"
 #include "data/line_reader.h"
 #include "data/python_client.h"
@@ -50,10 +52,32 @@ bool IsJson(const std::string& name, LineReader& lines, const std::string& text_
   return false;
 }
 
+// Returns `text_field`, or else "messages", if `line` has a list of objects there.
+std::string FindChatFieldOfLine(std::string_view line, const std::string& text_field) {
+  const auto record = nlohmann::json::parse(line, nullptr, /*allow_exceptions=*/false);
+  if (!record.is_object() || HasJsonField(line, text_field)) return "";
+  for (const std::string& field :
+       {text_field, std::string(text_field == "text" ? "messages" : "")}) {
+    const auto list = record.find(field);
+    if (list != record.end() && list->is_array() && !list->empty() && list->front().is_object())
+      return field;
+  }
+  return "";
+}
+
 }  // namespace
 
+std::string FindChatField(const InputFile& file, const std::string& text_field) {
+  if (IsPipe(file)) return "";
+  int64_t input_bytes = 0;
+  LineReader lines(file, input_bytes);
+  std::string_view text = lines.PeekBytes(kMaxTextLineBytes);
+  text.remove_prefix(std::min(text.find_first_not_of(" \t\r\n"), text.size()));
+  return FindChatFieldOfLine(text.substr(0, text.find('\n')), text_field);
+}
+
 PassageReader::PassageReader(ReadOptions options, std::function<void(Passage)> visit)
-    : options_(std::move(options)), splitter_(std::move(visit)) {}
+    : options_(std::move(options)), visit_(std::move(visit)), splitter_(visit_) {}
 
 PassageReader::~PassageReader() = default;
 
@@ -62,7 +86,7 @@ void PassageReader::ReadFile(const InputFile& file) {
   LineReader lines(file, input_bytes_);
   const bool is_json = options_.format == TextFormat::kAutomatic
                            ? IsJson(file.name, lines, options_.text_field)
-                           : options_.format == TextFormat::kJsonLines;
+                           : options_.format != TextFormat::kPlainText;
   const std::string_view prefix = lines.PeekBytes(kInspectedBytes);
   const RecognizedFormat format = RecognizeFormat(prefix);
   if (format.signature == FileSignature::kParquet) {
@@ -93,6 +117,16 @@ void PassageReader::RejectLine(const std::string& message) const {
 void PassageReader::AddDocument(std::string_view text) {
   splitter_.AppendText(text);
   splitter_.EndDocument();
+}
+
+void PassageReader::AddChat(std::string_view record, const std::string& location) {
+  Passage passage;
+  try {
+    passage = options_.chat_renderer->RenderChat(record, options_.text_field);
+  } catch (const BadChatError& error) {
+    return RejectLine(fmt::format("{}: {}; repair the chat", location, error.what()));
+  }
+  visit_(std::move(passage));
 }
 
 void PassageReader::ReadPlainText(LineReader& lines, const std::string& name) {
@@ -128,6 +162,8 @@ void PassageReader::ReadJsonLine(std::string_view line, const std::string& name,
     return RejectLine(fmt::format("{}:{}: byte 0x00 is not UTF-8 text; convert the file to UTF-8",
                                   name, line_number));
   }
+  if (options_.chat_renderer != nullptr)
+    return AddChat(line, fmt::format("{}:{}", name, line_number));
   std::optional<std::string> text;
   try {
     text = ExtractJsonField(line, options_.text_field);
@@ -135,6 +171,12 @@ void PassageReader::ReadJsonLine(std::string_view line, const std::string& name,
     return RejectLine(
         fmt::format("{}:{}: invalid JSON ({}); write one object per line or set --format", name,
                     line_number, error.what()));
+  }
+  if (!text && !FindChatFieldOfLine(line, options_.text_field).empty()) {
+    return RejectLine(
+        fmt::format("{}:{}: the line is a chat, but the input is read as text; prepare chats by "
+                    "themselves with --format chat",
+                    name, line_number));
   }
   if (!text) {
     return RejectLine(fmt::format(
@@ -148,16 +190,22 @@ void PassageReader::ReadParquet(const InputFile& file, int64_t start_bytes) {
   if (IsPipe(file)) throw Error("{} is Parquet, which cannot be read from a pipe", file.name);
   if (!parquet_client_) parquet_client_ = std::make_unique<PythonClient>();
   const std::string operation = "read " + file.name;
+  const bool has_chats = options_.chat_renderer != nullptr;
   const int64_t row_count = std::stoll(
       parquet_client_
-          ->CallFunction("open_parquet", {file.path.native(), options_.text_field}, operation)
+          ->CallFunction("open_parquet",
+                         {file.path.native(), options_.text_field, has_chats ? "chat" : "text"},
+                         operation)
           .at(0));
   const auto size_bytes = static_cast<int64_t>(std::filesystem::file_size(file.path));
   for (int64_t row_number = 0; row_number < row_count;) {
-    for (const std::string& text : parquet_client_->CallFunction("read_rows", {}, operation)) {
+    for (const std::string& text :
+         parquet_client_->CallFunction(has_chats ? "read_chats" : "read_rows", {}, operation)) {
       input_bytes_ =
           start_bytes + static_cast<int64_t>(__int128_t{size_bytes} * ++row_number / row_count);
-      if (CountValidBytes(text) == text.size()) {
+      if (has_chats) {
+        AddChat(text, fmt::format("{}: row {}", file.name, row_number));
+      } else if (CountValidBytes(text) == text.size()) {
         AddDocument(text);
       } else {
         RejectLine(fmt::format("{}: row {}: the column \"{}\" is null or not UTF-8; repair the row",

@@ -13,7 +13,8 @@ struct Passage {
   uint64_t document_hash = 0;  // of the document's first MiB
   bool starts_document = false;
   bool ends_document = false;
-  std::string context;  // see TokenizerInput
+  std::string context;        // see TokenizerInput
+  std::string answer_ranges;  // see TokenizerInput; a chat is one passage, with its own line ends
 };
 
 // Cuts documents into passages, and turns CRLF and CR into LF. A cut is at the start of a word,

@@ -6,13 +6,17 @@
 
 #include "base/error.h"
 #include "base/permissions.h"
+#include "base/text_file.h"
 #include "data/added_tokens.h"
 #include "data/characters.h"
+#include "data/chat_renderer.h"
 #include "data/corpus_directory.h"
 #include "data/corpus_writer.h"
 #include "data/delimiter_scanner.h"
 #include "data/passage_alignment.h"
+#include "data/shard.h"
 #include "data/tokenizer.h"
+#include "data/tokenizer_edits.h"
 #include "data/vocabulary.h"
 #include "kernels/thread_pool.h"
 
@@ -77,8 +81,8 @@ class CorpusEncoder {
             .start_of_document_id = document_tokens.start_id,
             .separator_id = delimiters.end_id == document_tokens.end_id ? -1 : delimiters.end_id},
         pool_(options.thread_count),
-        writer_(directory, result_.tokenizer, options.max_shard_tokens,
-                options.validation_fraction) {
+        writer_(directory, result_.tokenizer, options.max_shard_tokens, options.validation_fraction,
+                options.reading.format == TextFormat::kChats) {
     if (tokenizer.GetFile().IsJson()) {
       end_token_ = Vocabulary(tokenizer.GetFile()).GetText(document_tokens.end_id);
     }
@@ -121,7 +125,8 @@ class CorpusEncoder {
         tasks.emplace_back();
         task_bytes = 0;
       }
-      tasks.back().push_back({passage.text, passage.starts_document, passage.context});
+      tasks.back().push_back(
+          {passage.text, passage.starts_document, passage.context, passage.answer_ranges});
       task_bytes += passage.text.size();
     }
     std::vector<std::vector<std::vector<int32_t>>> results(tasks.size());
@@ -139,18 +144,26 @@ class CorpusEncoder {
     if (passage.starts_document) writer_.StartDocument(passage.document_hash);
     // A rendered chat template may have both already.
     const bool may_have_tokens = parses_special_tokens_ && !tokens.empty();
-    const bool has_start = may_have_tokens && tokens.front() == start_id;
+    // A template decides itself whether a chat has a start token, as it does for a prompt.
+    const bool is_chat = !passage.answer_ranges.empty();
+    const bool has_start = is_chat || (may_have_tokens && tokens.front() == start_id);
+    const int32_t flag = is_chat ? kPromptFlag : 0;
+    if (is_chat) {
+      result_.answer_token_count +=
+          std::ranges::count_if(tokens, [](int32_t token) { return token < kPromptFlag; });
+    }
     if (passage.starts_document) has_end_token_ = false;
     // ChatML puts a line feed after the end token.
     if (const size_t last = passage.text.find_last_not_of(" \t\n");
         may_have_tokens && last != std::string::npos) {
-      has_end_token_ = tokens.back() == end_id ||
+      has_end_token_ = (tokens.back() & ~kPromptFlag) == end_id ||
                        std::string_view{passage.text}.substr(0, last + 1).ends_with(end_token_);
     }
     if (passage.starts_document && start_id >= 0 && !has_start)
       writer_.AppendTokens({&start_id, 1});
-    if (passage.ends_document && end_id >= 0 && !has_end_token_) tokens.push_back(end_id);
-    if (passage.ends_document && result_.separator_id >= 0) tokens.push_back(result_.separator_id);
+    if (passage.ends_document && end_id >= 0 && !has_end_token_) tokens.push_back(end_id | flag);
+    if (passage.ends_document && result_.separator_id >= 0)
+      tokens.push_back(result_.separator_id | flag);
     writer_.AppendTokens(tokens);
   }
 
@@ -212,6 +225,13 @@ void CheckCheckpointIsKept(const fs::path& directory, const TokenizerFile& file)
 std::unique_ptr<Tokenizer> LoadGivenTokenizer(const PrepareOptions& options) {
   TokenizerFile file;
   if (!options.tokenizer_path.empty()) file = ReadTokenizerFile(options.tokenizer_path);
+  if (!file.IsJson() &&
+      (options.reading.format == TextFormat::kChats || !options.added_special_tokens.empty() ||
+       !options.chat_template_path.empty())) {
+    throw Error(
+        "chats, --add-special-token and --chat-template need --tokenizer with a tokenizer.json; "
+        "`farpipe export` writes one for a SentencePiece model");
+  }
   if (options.parses_special_tokens && !file.IsJson()) {
     throw Error(
         "--parse-special-tokens needs --tokenizer with a tokenizer.json, because SentencePiece "
@@ -220,6 +240,9 @@ std::unique_ptr<Tokenizer> LoadGivenTokenizer(const PrepareOptions& options) {
   if (options.tokenizer_path.empty()) return nullptr;
   // The tokenizer of a corpus keeps its digest, so that further data can be mixed with that corpus.
   if (file.IsJson() && !file.document_tokens) file.content = MergeAddedTokens(file.content, file);
+  if (!options.added_special_tokens.empty()) AddSpecialTokens(options.added_special_tokens, file);
+  if (!options.chat_template_path.empty())
+    SetChatTemplate(ReadTextFile(options.chat_template_path), file);
   CheckLibraryIds(file);
   const DocumentTokens tokens = SelectDocumentTokens(file, options.document_tokens);
   if (file.IsJson() && tokens.end_id < 0) {
@@ -275,7 +298,7 @@ std::unique_ptr<Tokenizer> TrainOnInput(const std::vector<InputFile>& files,
                 });
   report_progress("training the tokenizer", 0, 0);
   return TrainTokenizer((sampler.samples().empty() ? held_out_sampler : sampler).samples(),
-                        options.vocab_size);
+                        options.vocab_size, !options.omits_leading_space);
 }
 
 mode_t ComputeDeniedInputModes(const std::vector<InputFile>& files,
@@ -287,11 +310,28 @@ mode_t ComputeDeniedInputModes(const std::vector<InputFile>& files,
   return modes;
 }
 
+// Unless the format is given, the first record decides whether the input is chats.
+PrepareOptions DetectChats(PrepareOptions options, const std::vector<InputFile>& files) {
+  ReadOptions& reading = options.reading;
+  if (reading.format == TextFormat::kChats) {
+    if (reading.text_field == "text") reading.text_field = "messages";
+  } else if (reading.format != TextFormat::kPlainText && !files.empty()) {
+    if (std::string field = FindChatField(files.front(), reading.text_field); !field.empty()) {
+      reading.format = TextFormat::kChats;
+      reading.text_field = std::move(field);
+    }
+  }
+  if (reading.format == TextFormat::kChats) options.parses_special_tokens = true;
+  return options;
+}
+
 }  // namespace
 
-PrepareResult PrepareCorpus(const PrepareOptions& options,
+PrepareResult PrepareCorpus(const PrepareOptions& given_options,
                             const ProgressCallback& report_progress) {
-  auto [files, skipped_paths] = ListInputFiles(options.input_paths, options.output_directory);
+  auto [files, skipped_paths] =
+      ListInputFiles(given_options.input_paths, given_options.output_directory);
+  const PrepareOptions options = DetectChats(given_options, files);
   const mode_t denied_modes = ComputeDeniedInputModes(files, options.output_directory);
   const ScopedUmask restricted_umask(denied_modes);
   CorpusReplacement replacement(options.output_directory, denied_modes);
@@ -316,6 +356,8 @@ PrepareResult PrepareCorpus(const PrepareOptions& options,
     file.document_tokens = tokens;
   }
   WriteTokenizerFile(file, replacement.staging_directory());
+  std::optional<ChatRenderer> chat_renderer;
+  if (reading.format == TextFormat::kChats) reading.chat_renderer = &chat_renderer.emplace(file);
   DelimiterScanner scanner(*tokenizer, tokens);
   if (scanner.NeedsText()) {
     CopyPipesToFiles(files, replacement.staging_directory());

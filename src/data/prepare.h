@@ -19,8 +19,14 @@ struct PrepareOptions {
   std::filesystem::path tokenizer_path;
   // With tokenizer_path, an upper bound on the model's size, or 0 for none.
   int vocab_size = 0;
+  // Trains the tokenizer as release 0.3.1 did, to rebuild an existing corpus. It is off because
+  // llama.cpp adds that space for Qwen models anyway (journal/bug-t205-other-consumers.md).
+  bool omits_leading_space = false;
   GivenDocumentTokens document_tokens;
   bool parses_special_tokens = false;  // see DocumentTokens
+  // These two need a tokenizer.json.
+  std::vector<std::string> added_special_tokens;
+  std::filesystem::path chat_template_path;
   ReadOptions reading;
   double validation_fraction = 0.01;
   int32_t max_shard_tokens = 100'000'000;
@@ -39,6 +45,7 @@ struct PrepareResult {
   int64_t text_bytes = 0;
   int64_t train_token_count = 0;
   int64_t validation_token_count = 0;
+  int64_t answer_token_count = 0;  // of chats
   // The end token, if a document spells it out and it was encoded as ordinary text.
   std::string unparsed_token;
   bool has_cut_document = false;  // see CorpusWriter

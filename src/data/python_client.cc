@@ -29,11 +29,8 @@ PythonClient::PythonClient() {
   posix_spawn_file_actions_adddup2(&actions, sockets[1], STDIN_FILENO);
   // What a library prints must not be taken for a reply.
   posix_spawn_file_actions_adddup2(&actions, STDERR_FILENO, STDOUT_FILENO);
-  // With -c, the module search path starts with "", the working directory.
-  const std::string source =
-      std::string("import sys; sys.path = [path for path in sys.path if path]\n") +
-      kPythonClientSource;
-  std::array<const char*, 4> arguments = {interpreter, "-c", source.c_str(), nullptr};
+  std::array<const char*, 5> arguments = {interpreter, "-c", kPythonClientSource,
+                                          kChatTemplateSource, nullptr};
   const int error = posix_spawnp(&process_id_, interpreter, &actions, nullptr,
                                  const_cast<char**>(arguments.data()), environ);
   posix_spawn_file_actions_destroy(&actions);

@@ -14,6 +14,9 @@ from array import array
 from collections.abc import Iterator
 from typing import Any, BinaryIO
 
+import chat_template
+
+PROMPT_FLAG = 1 << 30  # See shard.h.
 ROWS_PER_REPLY = 256
 NULL_TEXT = b"\xff"  # Not UTF-8, so farpipe counts the row as bad.
 
@@ -24,6 +27,7 @@ class Client:
         self.spellings: dict[int, list[int]] = {}
         self.skipped_ids: set[int] = set()
         self.batches: Iterator[Any] = iter(())
+        self.chat_template: Any = None
 
     def load_tokenizer(self, content: bytes, special_token_mode: bytes) -> list[bytes]:
         """Returns the vocabulary size. A special token's spelling is a "token", or is "text"."""
@@ -67,12 +71,35 @@ class Client:
         return [array("i", self.spell_special_tokens(encoding.ids)).tobytes()
                 for encoding in encodings]
 
+    def load_chat_template(self, settings: bytes) -> list[bytes]:
+        self.chat_template = chat_template.ChatTemplate(**json.loads(settings))
+        return []
+
+    def render_chat(self, record: bytes, field: bytes) -> list[bytes]:
+        """Returns the text and the ranges of its answers, or only why `record` is bad."""
+        try:
+            text, ranges = self.chat_template.render_record(record.decode(), field.decode())
+        except Exception as error:  # A template can raise any type.
+            return [(str(error) or repr(error)).encode(errors="replace")]
+        return [text.encode(), json.dumps(ranges).encode()]
+
+    def encode_chat(self, text: bytes, answer_ranges: bytes) -> list[bytes]:
+        """Sets PROMPT_FLAG in each token that has no character of an answer."""
+        self.tokenizer.post_processor = None  # It would trim the offsets.
+        encoding = self.tokenizer.encode(text.decode(), add_special_tokens=False)
+        is_answer = bytearray(len(text))
+        for start, end in json.loads(answer_ranges):
+            is_answer[start:end] = b"\1" * (end - start)
+        return [array("i", [token_id if 1 in is_answer[start:end] else token_id | PROMPT_FLAG
+                            for token_id, (start, end) in zip(encoding.ids, encoding.offsets)])
+                .tobytes()]
+
     def decode_tokens(self, tokens: bytes) -> list[bytes]:
         ids = [token_id for token_id in array("i", tokens) if token_id not in self.skipped_ids]
         return [self.tokenizer.decode(ids, skip_special_tokens=False).encode()]
 
-    def open_parquet(self, path: bytes, column_name: bytes) -> list[bytes]:
-        """Returns the number of rows."""
+    def open_parquet(self, path: bytes, column_name: bytes, content: bytes) -> list[bytes]:
+        """Returns the number of rows. `content` is "text" or "chat"."""
         import pyarrow.parquet
         file = pyarrow.parquet.ParquetFile(open(path, "rb"), buffer_size=1 << 20, pre_buffer=False,
                                            page_checksum_verification=True)
@@ -80,7 +107,13 @@ class Client:
             return [b"0"]
         schema, name = file.schema_arrow, column_name.decode()
         if name not in schema.names:
-            raise ValueError(f"it has no column \"{name}\", only {schema.names}; see --text-field")
+            raise ValueError(f"it has no column \"{name}\", only {schema.names}; see --text-field"
+                             + (" and --format chat" if "messages" in schema.names else ""))
+        if content == b"chat":
+            names = [name, "tools", "documents", "chat_template_kwargs"]
+            self.batches = file.iter_batches(
+                ROWS_PER_REPLY, columns=[name for name in names if name in schema.names])
+            return [b"%d" % file.metadata.num_rows]
         column_type = schema.field(name).type
         if pyarrow.types.is_dictionary(column_type):
             column_type = column_type.value_type
@@ -93,6 +126,18 @@ class Client:
     def read_rows(self) -> list[bytes]:
         texts = next(self.batches).column(0).cast("large_binary").to_pylist()
         return [NULL_TEXT if text is None else text for text in texts]
+
+    def read_chats(self) -> list[bytes]:
+        """Returns each row as a JSON object."""
+        return [json.dumps(drop_nulls(row)).encode() for row in next(self.batches).to_pylist()]
+
+
+def drop_nulls(value: Any) -> Any:
+    """A Parquet struct has the fields of all rows, so an absent field is stored as null."""
+    if isinstance(value, dict):
+        return {key: drop_nulls(item) for key, item in value.items()
+                if item is not None or key == "content"}
+    return list(map(drop_nulls, value)) if isinstance(value, list) else value
 
 
 def read_message(stream: BinaryIO) -> list[bytes]:

@@ -3,7 +3,6 @@
 #include <fcntl.h>
 #include <unistd.h>
 
-#include <algorithm>
 #include <cerrno>
 #include <cstring>
 
@@ -22,7 +21,20 @@ ReadOnlyFile::ReadOnlyFile(const std::filesystem::path& path, int flags)
 
 ReadOnlyFile::~ReadOnlyFile() { close(descriptor_); }
 
-void ReadOnlyFile::ReadBytes(int64_t offset, std::span<std::byte> output) const {
+std::string ReadOnlyFile::GetFileId() const {
+  return fmt::format("{}:{}", status_.st_dev, status_.st_ino);
+}
+
+std::vector<int64_t> ReadOnlyFile::ListVersionValues() const {
+  return {static_cast<int64_t>(status_.st_ino),
+          status_.st_size,
+          status_.st_mtim.tv_sec,
+          status_.st_mtim.tv_nsec,
+          status_.st_ctim.tv_sec,
+          status_.st_ctim.tv_nsec};
+}
+
+void ReadOnlyFile::ReadRange(int64_t offset, std::span<std::byte> output, ReadMode /*mode*/) const {
   while (!output.empty()) {
     const ssize_t size = pread(descriptor_, output.data(), output.size(), offset);
     if (size < 0 && errno == EINTR) continue;
@@ -34,12 +46,6 @@ void ReadOnlyFile::ReadBytes(int64_t offset, std::span<std::byte> output) const 
     offset += size;
     output = output.subspan(size);
   }
-}
-
-std::string ReadOnlyFile::ReadPrefix(int64_t max_size_bytes) const {
-  std::string prefix(std::min(max_size_bytes, size_bytes()), '\0');
-  ReadBytes(0, std::as_writable_bytes(std::span(prefix)));
-  return prefix;
 }
 
 void ReadOnlyFile::SyncContent() const {

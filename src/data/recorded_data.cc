@@ -237,6 +237,8 @@ class DataSelector {
           if (std::ranges::count(tried_selections, selection_) > 0) continue;
           tried_selections.push_back(selection_);
           if (OpenFirstFiles(selection_)) return true;
+        } catch (const RemoteReadError&) {
+          throw;
         } catch (const Error&) {
           continue;  // The fork did not select these files.
         }

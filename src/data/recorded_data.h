@@ -30,6 +30,9 @@ struct ExpectedData {
   std::vector<TokenFileList> other_lists;  // Of other runs, whose files a fork may have kept.
   std::set<Digest> source_digests;         // Of the training sources of any run.
   KeptFiles kept_files;                    // For a new fork.
+  // For files in a bucket. See IndexSources.
+  std::shared_ptr<const InputRecord> peer_inputs;
+  int64_t max_download_bytes = std::numeric_limits<int64_t>::max();
 };
 
 struct SelectedData {

@@ -1,6 +1,5 @@
 #include "data/shard.h"
 
-#include <fcntl.h>
 #include <utf8.h>
 
 #include <algorithm>
@@ -11,21 +10,25 @@
 #include <string_view>
 #include <vector>
 
+#include "base/url_check.h"
 #include "data/file_signature.h"
 #include "data/numpy_header.h"
 
 namespace farpipe {
 namespace {
 
-using File = std::shared_ptr<const ReadOnlyFile>;
+using File = std::shared_ptr<const DataFile>;
 
 struct LlmcVariant {
   int32_t magic;
   int32_t version;
   int token_size_bytes;
+  bool has_prompt_flags = false;
 };
 
-constexpr std::array<LlmcVariant, 2> kLlmcVariants = {{{20240520, 1, 2}, {20240801, 7, 4}}};
+// The last one is farpipe's own. Readers of the second refuse it by its version.
+constexpr std::array<LlmcVariant, 3> kLlmcVariants = {
+    {{20240520, 1, 2}, {20240801, 7, 4}, {20240801, 1007, 4, true}}};
 // In the part of the header that llm.c leaves unused, this marker precedes a TokenizerIdentity.
 constexpr int32_t kTokenizerMarker = 0x50524146;  // "FARP"
 constexpr size_t kTokenizerMarkerIndex = 3;
@@ -44,12 +47,6 @@ static_assert(sizeof(StoredIdentity) == 48);
 
 constexpr int64_t kInspectedBytes = 1 << 16;
 
-File OpenRegularFile(const std::filesystem::path& path) {
-  auto file = std::make_shared<const ReadOnlyFile>(path, O_NONBLOCK);  // A FIFO would block.
-  if (!S_ISREG(file->status().st_mode)) throw Error("{} is not a regular file", file->name());
-  return file;
-}
-
 template <typename T>
 T ReadField(const File& file, int64_t offset) {
   T value;
@@ -67,13 +64,18 @@ Shard CheckFileSize(Shard shard, std::string_view source) {
               size < expected_size ? "truncated" : "malformed", size, source, expected_size);
 }
 
-Shard ParseLlmcShard(const File& file, const LlmcVariant& variant) {
+// `default_variant` is the first one with the file's magic number.
+Shard ParseLlmcShard(const File& file, const LlmcVariant& default_variant) {
   const auto header = ReadField<LlmcHeader>(file, 0);
+  const LlmcVariant& chats = kLlmcVariants.back();
+  const LlmcVariant& variant =
+      header[0] == chats.magic && header[1] == chats.version ? chats : default_variant;
   if (header[1] != variant.version) {
     throw Error("{} has llm.c format version {}, expected {}", file->name(), header[1],
                 variant.version);
   }
   Shard shard{file, sizeof(header), header[2], variant.token_size_bytes};
+  shard.has_prompt_flags = variant.has_prompt_flags;
   if (header[kTokenizerMarkerIndex] == kTokenizerMarker) {
     const auto stored =
         ReadField<StoredIdentity>(file, (kTokenizerMarkerIndex + 1) * sizeof(int32_t));
@@ -128,6 +130,12 @@ Shard ParseNumpyShard(const File& file) {
               .is_signed = header.is_signed,
               .is_big_endian = header.is_big_endian};
   if (header.is_column_major && header.shape.size() > 1) shard.column_major_shape = header.shape;
+  if (!shard.column_major_shape.empty() && IsS3Url(file->name())) {
+    throw Error(
+        "{} is in Fortran order, which would take a request for each column; save "
+        "numpy.ascontiguousarray of it",
+        file->name());
+  }
   // numpy.load would ignore further bytes, and with them the tokens of an appended array.
   return CheckFileSize(shard, "its header");
 }
@@ -152,7 +160,7 @@ bool HasWideTokens(std::string_view prefix) {
 
 // A header or padding can hide wide tokens from the prefix, and shift them by half a word. So the
 // majority of evenly spaced samples decides, each of which starts after any zeros.
-bool HasWideTokensAfterPrefix(const ReadOnlyFile& file) {
+bool HasWideTokensAfterPrefix(const DataFile& file) {
   constexpr int64_t kSampleCount = 8;
   constexpr int64_t kSampleBytes = 4096;
   constexpr int64_t kMinNonzeroBytes = 32;
@@ -237,13 +245,14 @@ void ReadColumnMajor(const Shard& shard, int64_t position, std::span<Token> toke
 }
 
 template <typename Token>
-void ReadAndConvert(const Shard& shard, int64_t position, std::span<int32_t> output) {
+void ReadAndConvert(const Shard& shard, int64_t position, std::span<int32_t> output,
+                    ReadMode mode) {
   using Limits = std::numeric_limits<int32_t>;
   const auto storage = std::make_unique_for_overwrite<Token[]>(output.size());
   const std::span tokens(storage.get(), output.size());
   if (shard.column_major_shape.empty()) {
-    shard.file->ReadBytes(shard.offset_bytes + position * shard.token_size_bytes,
-                          std::as_writable_bytes(tokens));
+    shard.file->ReadRange(shard.offset_bytes + position * shard.token_size_bytes,
+                          std::as_writable_bytes(tokens), mode);
   } else if (!tokens.empty()) {
     ReadColumnMajor(shard, position, tokens);
   }
@@ -257,19 +266,19 @@ void ReadAndConvert(const Shard& shard, int64_t position, std::span<int32_t> out
 
 }  // namespace
 
-void Shard::ReadTokens(int64_t position, std::span<int32_t> output) const {
+void Shard::ReadTokens(int64_t position, std::span<int32_t> output, ReadMode mode) const {
   FARPIPE_CHECK(position >= 0 && position + std::ssize(output) <= token_count);
   switch (token_size_bytes) {
     case 1:
-      return (is_signed ? ReadAndConvert<int8_t> : ReadAndConvert<uint8_t>)(*this, position,
-                                                                            output);
+      return (is_signed ? ReadAndConvert<int8_t> : ReadAndConvert<uint8_t>)(*this, position, output,
+                                                                            mode);
     case 2:
       return (is_signed ? ReadAndConvert<int16_t> : ReadAndConvert<uint16_t>)(*this, position,
-                                                                              output);
+                                                                              output, mode);
     case 4:
-      return ReadAndConvert<int32_t>(*this, position, output);
+      return ReadAndConvert<int32_t>(*this, position, output, mode);
     default:
-      return ReadAndConvert<int64_t>(*this, position, output);
+      return ReadAndConvert<int64_t>(*this, position, output, mode);
   }
 }
 
@@ -278,12 +287,12 @@ Shard OpenShard(const std::filesystem::path& path) {
     throw Error("{} is a Megatron index: the pattern must match only the .bin files",
                 path.string());
   }
-  const File file = OpenRegularFile(path);
+  const File file = OpenDataFile(path);
   const std::string prefix = file->ReadPrefix(kInspectedBytes);
   if (prefix.starts_with(kNumpyMagic)) return ParseNumpyShard(file);
   const auto index_path = std::filesystem::path(path).replace_extension(".idx");
-  if (std::error_code ignored; std::filesystem::exists(index_path, ignored)) {
-    return ParseMegatronShard(file, OpenRegularFile(index_path));
+  if (DataPathExists(index_path)) {
+    return ParseMegatronShard(file, OpenDataFile(index_path));
   }
   const auto magic = ReadField<int32_t>(file, 0);
   for (const LlmcVariant& variant : kLlmcVariants) {
@@ -293,8 +302,11 @@ Shard OpenShard(const std::filesystem::path& path) {
 }
 
 LlmcHeader CreateLlmcHeader(int token_size_bytes, int32_t token_count,
-                            const std::optional<TokenizerIdentity>& tokenizer) {
-  const LlmcVariant& variant = kLlmcVariants[token_size_bytes == 2 ? 0 : 1];
+                            const std::optional<TokenizerIdentity>& tokenizer,
+                            bool has_prompt_flags) {
+  FARPIPE_CHECK(!has_prompt_flags || token_size_bytes == 4);
+  const LlmcVariant& variant =
+      has_prompt_flags ? kLlmcVariants.back() : kLlmcVariants[token_size_bytes == 2 ? 0 : 1];
   LlmcHeader header = {variant.magic, variant.version, token_count};
   if (tokenizer) {
     header[kTokenizerMarkerIndex] = kTokenizerMarker;

@@ -18,14 +18,17 @@ class ShardSequence {
 
   const std::vector<Shard>& shards() const { return shards_; }
   int64_t token_count() const { return offsets_.back(); }
+  int64_t SumFileSizes() const;
+  bool HasRemoteFile() const;
 
   // Copies the tokens from `position` onward; the range may span shards.
-  void ReadTokens(int64_t position, std::span<int32_t> output) const;
+  void ReadTokens(int64_t position, std::span<int32_t> output,
+                  ReadMode mode = ReadMode::kCached) const;
 
   size_t FindShard(int64_t position) const;
   int64_t GetShardStart(size_t shard_index) const { return offsets_[shard_index]; }
 
-  // Returns a digest of the files' inodes, sizes and times, which any write changes.
+  // Returns a digest of the files' versions, which any write changes.
   Digest ComputeMetadataDigest() const;
 
  private:

@@ -9,10 +9,11 @@
 namespace farpipe {
 
 ShardWriter::ShardWriter(std::filesystem::path prefix, const TokenizerIdentity& tokenizer,
-                         int32_t max_shard_tokens)
+                         int32_t max_shard_tokens, bool has_prompt_flags)
     : prefix_(std::move(prefix)),
       tokenizer_(tokenizer),
-      token_size_bytes_(tokenizer.vocab_size <= 1 << 16 ? 2 : 4),
+      has_prompt_flags_(has_prompt_flags),
+      token_size_bytes_(tokenizer.vocab_size <= 1 << 16 && !has_prompt_flags ? 2 : 4),
       max_shard_tokens_(max_shard_tokens) {}
 
 void ShardWriter::AppendTokens(std::span<const int32_t> tokens) {
@@ -50,7 +51,8 @@ void ShardWriter::OpenNextShard() {
 }
 
 void ShardWriter::WriteHeader() {
-  const LlmcHeader header = CreateLlmcHeader(token_size_bytes_, shard_token_count_, tokenizer_);
+  const LlmcHeader header =
+      CreateLlmcHeader(token_size_bytes_, shard_token_count_, tokenizer_, has_prompt_flags_);
   file_ << AsText(AsBytes(std::span(header)));
 }
 

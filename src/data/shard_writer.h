@@ -15,9 +15,10 @@ namespace farpipe {
 // Methods throw Error if a write fails.
 class ShardWriter {
  public:
-  // Tokens take 16 bits if the vocabulary allows it, and otherwise 32.
+  // Tokens take 16 bits if the vocabulary allows it and they have no prompt flags, and
+  // otherwise 32.
   ShardWriter(std::filesystem::path prefix, const TokenizerIdentity& tokenizer,
-              int32_t max_shard_tokens);
+              int32_t max_shard_tokens, bool has_prompt_flags = false);
 
   int64_t token_count() const { return token_count_; }
   const std::vector<std::string>& paths() const { return paths_; }
@@ -33,6 +34,7 @@ class ShardWriter {
 
   std::filesystem::path prefix_;
   TokenizerIdentity tokenizer_;
+  bool has_prompt_flags_;
   int token_size_bytes_;
   int32_t max_shard_tokens_;
   std::vector<std::string> paths_;

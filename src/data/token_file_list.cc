@@ -95,8 +95,15 @@ SourceFiles ListSourceFiles(const TokenStream& stream) {
   const ShardSequence& sequence = stream.files();
   const fs::path directory = FindCommonDirectory(sequence.shards());
   SourceFiles source{stream.digest()};
+  constexpr size_t kPrefetchDistance = 16;
   for (const Shard& shard : sequence.shards()) {
     const int64_t start = sequence.GetShardStart(source.files.size());
+    const size_t next_index = source.files.size() + 1;
+    for (size_t index = next_index;
+         index < std::min(next_index + kPrefetchDistance, sequence.shards().size()); ++index) {
+      const int64_t position = sequence.GetShardStart(index);
+      if (position < stream.token_count()) stream.PrefetchTokens(position, 1, /*is_urgent=*/false);
+    }
     source.files.push_back({fs::path(shard.file->name()).lexically_proximate(directory),
                             shard.token_count, ReadIdentity(shard).second,
                             stream.ComputeRangeDigest(start, start + shard.token_count)});

@@ -20,6 +20,9 @@ struct TokenizerInput {
   std::string_view text;
   bool starts_document = true;
   std::string_view context;  // The end of the document's preceding text, if it is known.
+  // Only of a chat, as ChatRenderer gives them. The tokens outside these get kPromptFlag. A batch
+  // has either only chats or none, and they need a tokenizer.json.
+  std::string_view answer_ranges;
 };
 
 // A SentencePiece model or a tokenizer.json. Thread-safe. Text is valid UTF-8.
@@ -49,7 +52,9 @@ std::unique_ptr<Tokenizer> LoadTokenizer(const TokenizerFile& file);
 std::unique_ptr<Tokenizer> LoadTokenizer(const std::filesystem::path& path);
 
 // Trains a lossless byte-pair model with at most `vocab_size` tokens. The model depends only on the
-// arguments. Each sample is shorter than 64 KiB.
-std::unique_ptr<Tokenizer> TrainTokenizer(const std::vector<std::string>& samples, int vocab_size);
+// arguments. Each sample is shorter than 64 KiB. With `adds_leading_space`, the model puts a
+// space before each document.
+std::unique_ptr<Tokenizer> TrainTokenizer(const std::vector<std::string>& samples, int vocab_size,
+                                          bool adds_leading_space);
 
 }  // namespace farpipe

@@ -25,6 +25,8 @@ using Json = nlohmann::json;
 using Piece = SentencePieceModel::Piece;
 using enum SentencePieceModel::PieceType;
 
+constexpr const char* kPrefixSpaceKey = "add_prefix_space";
+
 std::string EncodeBase64(std::string_view bytes) {
   std::string text((bytes.size() + 2) / 3 * 4, '\0');
   EVP_EncodeBlock(reinterpret_cast<uint8_t*>(text.data()), AsBytes(bytes).data(),
@@ -282,7 +284,7 @@ class TokenizerExporter {
     }
     files_.erase(kModelConfigFileName);
     if (file_.IsJson()) RenumberListedTokens(files_);
-    return {files_, AddTokenIds(token_ids, stop_ids)};
+    return {files_, AddTokenIds(token_ids, stop_ids), NeedsLlamaCppOverride()};
   }
 
  private:
@@ -384,14 +386,20 @@ class TokenizerExporter {
   // Without this key, llama.cpp adds a space for a SentencePiece vocabulary, and transformers 4
   // disables that of a byte-level pre-tokenizer.
   void SetPrefixSpace() {
-    constexpr const char* kKey = "add_prefix_space";
     const bool adds_space = file_.IsJson()
                                 ? AddsPrefixSpace(rules_.value("normalizer", Json())) ||
                                       AddsPrefixSpace(rules_.value("pre_tokenizer", Json()))
                                 : SentencePieceModel(file_.content).adds_dummy_prefix;
-    if (adds_space || config_.contains(kKey) || HasSentencePieceVocabulary()) {
-      config_[kKey] = adds_space;
+    if (adds_space || config_.contains(kPrefixSpaceKey) || HasSentencePieceVocabulary()) {
+      config_[kPrefixSpaceKey] = adds_space;
     }
+  }
+
+  // For Qwen's model types, llama.cpp's converter takes the vocabulary of tokenizer.model, which
+  // implies a space, and reads no setting that disables it (journal/bug-t205-other-consumers.md).
+  bool NeedsLlamaCppOverride() const {
+    return options_.model_type.starts_with("qwen") && files_.contains(kSentencePieceFileName) &&
+           config_.value(kPrefixSpaceKey, Json()) == false;
   }
 
   // Chat templates and the users of a checkpoint spell out its special tokens.

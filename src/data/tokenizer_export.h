@@ -16,6 +16,8 @@ struct TokenizerExportOptions {
 struct ExportedTokenizer {
   FileContents files;
   nlohmann::json token_ids;  // For the model's config.json.
+  // Whether llama.cpp would put a space before each text that training did not.
+  bool needs_llama_cpp_override = false;
 };
 
 // Returns the files from which transformers' AutoTokenizer gives a document the IDs that it had in

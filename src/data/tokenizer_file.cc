@@ -9,6 +9,7 @@
 
 #include "base/error.h"
 #include "base/text_file.h"
+#include "base/url_check.h"
 #include "data/corpus_directory.h"
 #include "data/read_only_file.h"
 
@@ -17,8 +18,6 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr size_t kMaxTokenizerBytes = size_t{256} << 20;
-constexpr const char* kChatTemplateDirectoryName = "additional_chat_templates";
 constexpr std::array kSourcePatterns = {kSentencePieceFileName,
                                         kTokenizerJsonFileName,
                                         kTokenizerConfigFileName,
@@ -35,9 +34,7 @@ constexpr std::array kSourcePatterns = {kSentencePieceFileName,
 void AddSourceFiles(const fs::path& directory, const fs::path& subdirectory, FileContents& files) {
   if (!fs::is_directory(directory / subdirectory)) return;
   for (const fs::path& path : fs::directory_iterator(directory / subdirectory)) {
-    if (std::ranges::any_of(kSourcePatterns, [&](const char* pattern) {
-          return fnmatch(pattern, path.filename().c_str(), FNM_PERIOD) == 0;
-        })) {
+    if (IsTokenizerSourceFile(path.filename())) {
       files[subdirectory / path.filename()] = ReadTextFile(path, kMaxTokenizerBytes);
     }
   }
@@ -53,6 +50,12 @@ DocumentTokens ReadDocumentTokens(const fs::path& path) try {
 }
 
 }  // namespace
+
+bool IsTokenizerSourceFile(const std::string& name) {
+  return std::ranges::any_of(kSourcePatterns, [&](const char* pattern) {
+    return fnmatch(pattern, name.c_str(), FNM_PERIOD) == 0;
+  });
+}
 
 bool TokenizerFile::IsJson() const { return content.starts_with('{') || name.ends_with(".json"); }
 
@@ -139,9 +142,9 @@ TokenizerFile ReadTokenizerFile(const fs::path& path) {
 
 std::optional<fs::path> FindTokenizerFile(const fs::path& directory) {
   for (const char* name : {kSentencePieceFileName, kTokenizerJsonFileName}) {
-    if (std::error_code ignored; fs::is_regular_file(directory / name, ignored)) {
-      return directory / name;
-    }
+    const fs::path path = directory / name;
+    std::error_code ignored;
+    if (IsS3Url(path.native()) ? DataPathExists(path) : is_regular_file(path, ignored)) return path;
   }
   return std::nullopt;
 }

@@ -21,6 +21,11 @@ inline constexpr const char* kGenerationConfigFileName = "generation_config.json
 // What WriteTokenizerFile adds for TokenizerFile::document_tokens and source_files.
 inline constexpr const char* kDocumentTokensFileName = "document_tokens.json";
 inline constexpr const char* kTokenizerSourceDirectoryName = "tokenizer_source";
+inline constexpr const char* kChatTemplateDirectoryName = "additional_chat_templates";
+inline constexpr size_t kMaxTokenizerBytes = size_t{256} << 20;
+
+// Whether ReadSourceFiles reads a file of this name.
+bool IsTokenizerSourceFile(const std::string& name);
 
 // The tokens around each document, where -1 stands for none, and whether it can hold others.
 struct DocumentTokens {

@@ -199,6 +199,7 @@ InputRecord ReadTokenizerRecord(const fs::path& directory) {
 InputRecord ReadInputRecord(const fs::path& directory) {
   InputRecord record = ReadTokenizerRecord(directory);
   record.MergeRecord(ReadStoredInputs(directory, InputKind::kTokenFiles));
+  record.MergeRecord(ReadStoredInputs(directory, InputKind::kBlockIndex));
   return record;
 }
 

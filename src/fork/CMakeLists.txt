@@ -1,1 +1,1 @@
-farpipe_add_library(fork farpipe_store)
+farpipe_add_library(fork farpipe_archive)

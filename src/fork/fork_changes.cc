@@ -107,7 +107,9 @@ class ChangeSelector {
 
   RunInputs OpenRecordedFiles(const Config& config) const {
     return OpenWorkerInputs(config, request_.record_directory, /*is_existing_run=*/false,
-                            {.file_lists = peer_file_lists_, .logs_notes = false});
+                            {.file_lists = peer_file_lists_,
+                             .logs_notes = false,
+                             .inputs = std::make_shared<InputRecord>(request_.inputs)});
   }
 
   // An earlier release recorded no list, so the run's files are sought among the matches of its

@@ -3,11 +3,16 @@
 #include <algorithm>
 #include <array>
 
+#include "base/url_check.h"
 #include "data/mixture_record.h"
 #include "data/tokenizer_record.h"
 #include "fork/directory_fork.h"
+#include "fork/layer_move.h"
 #include "fork/run_selection.h"
+#include "fork/source_archive.h"
+#include "fork/stored_mixtures.h"
 #include "stage/run_inputs.h"
+#include "stage/state_info.h"
 #include "store/files.h"
 #include "store/report_views.h"
 #include "store/run_directory.h"
@@ -25,13 +30,17 @@ constexpr const char* kCopyMarkerName = "copied";
 // What a run records about its data and its tokenizer.
 constexpr std::array kInputDirectoryNames = {"inputs", "tokenizer", "data_sources"};
 
-void CheckOutputIsEmpty(const fs::path& source, const fs::path& output_directory) {
+void CheckOutputIsOutside(const fs::path& source, const fs::path& output_directory) {
   const fs::path relative_path = fs::weakly_canonical(fs::absolute(output_directory))
                                      .lexically_relative(fs::canonical(source));
   if (*relative_path.begin() != "..") {
     throw Error("--output {} is inside {}, which must stay unchanged", output_directory.string(),
                 source.string());
   }
+}
+
+void CheckOutputIsEmpty(const fs::path& source, const fs::path& output_directory) {
+  CheckOutputIsOutside(source, output_directory);
   std::vector<std::string> names = GetPosixFileSystem().ListDirectory(output_directory);
   std::erase(names, "lost+found");
   if (std::erase(names, kStagingDirectoryName) > 0) {
@@ -68,14 +77,26 @@ void CopyVerifiedInputs(const fs::path& source, const RunHistory& history, const
   }
 }
 
-// Each source's log may have gaps.
+// The run of a LayerMove has the tokenizer of the run at `source_index`.
+void RecordMovedTokenizer(const RunHistory& history, int source_index, const fs::path& directory) {
+  const std::vector<Digest> keys = GetLineage(history).earlier_keys;
+  InputRecord record = ReadInputRecord(directory);
+  std::optional<InputReference> reference =
+      FindRunTokenizer(record, keys.at(source_index)).reference;
+  if (!reference || reference->owner != keys.at(source_index)) return;
+  reference->owner = keys.at(history.back().parent_index);
+  record.references.insert(*reference);
+  WriteInputRecord(directory, record);
+}
+
+// Copies the commits before `origin`. Each source's log may have gaps.
 void CopyCommits(const std::vector<StoreReader>& sources, const CommitRecord& origin,
                  Store& target) {
   CommitRecord last;
-  while (last.step < origin.step) {
+  while (last.step + 1 < origin.step) {
     std::vector<CommitRecord> records;
     for (const StoreReader& source : sources) {
-      if (records.empty()) records = source.ReadCommits(last.step + 1, origin.step - last.step);
+      if (records.empty()) records = source.ReadCommits(last.step + 1, origin.step - last.step - 1);
     }
     if (records.empty()) {
       throw Error("no commit log has an intact record of step {}; a start may restore it",
@@ -84,31 +105,67 @@ void CopyCommits(const std::vector<StoreReader>& sources, const CommitRecord& or
     target.AppendCommits(records);
     last = records.back();
   }
-  if (last != origin) throw Error("the commit logs disagree about step {}", origin.step);
+  if (last.step > Step(0) && ComputeCommitDigest(last) != origin.parent_digest) {
+    throw Error("the commit logs disagree about step {}", last.step);
+  }
 }
 
-void CopyCheckpoint(const std::vector<StoreReader>& sources, const CommitRecord& record,
-                    size_t stage, Store& target) {
+std::vector<StoreReader> OpenSources(const fs::path& source_directory, int run_index) {
+  std::vector<StoreReader> sources;
+  for (const fs::path& path : ListStateDirectories(GetPosixFileSystem(), source_directory)) {
+    if (GetCurrentRunIndex(ReadRunHistory(path)) < run_index) continue;  // It missed that fork.
+    sources.push_back(StoreReader(GetPosixFileSystem(), path).SelectRun(run_index));
+  }
+  return sources;
+}
+
+SharedBytes ReadState(const std::vector<StoreReader>& sources, const CommitRecord& record,
+                      size_t stage) {
   const StateInfo name{.stage = Stage(static_cast<int>(stage)),
                        .step = record.step,
                        .digest = record.state_digests[stage]};
   std::string last_error;
   for (const StoreReader& source : sources) {
-    Checkpoint contents;
     try {
-      contents = ReadCheckpointFile(source.file_system(), source.GetCheckpointPath(name));
+      return ReadCheckpointFile(source.file_system(), source.GetCheckpointPath(name)).state_bytes;
     } catch (const Error& error) {
       last_error = error.what();
-      continue;
     }
-    return target.SaveCheckpoint({contents.entry.info}, contents.state_bytes);
   }
   throw Error("no directory has an intact checkpoint of stage {} of step {}: {}", stage,
               record.step, last_error);
 }
 
+// The commit that a copy starts from.
+struct CopyOrigin {
+  int source_index = 0;  // Of the source's run that computed the step.
+  CommitRecord record;
+  std::function<void(Store&)> copy_earlier_commits;
+  LayerMove::StateReader read_state;
+};
+
+CopyOrigin OpenStoredOrigin(const fs::path& source_directory, const RunCommit& commit) {
+  const std::vector<StoreReader> sources = OpenSources(source_directory, commit.run_index);
+  return {commit.run_index, commit.record, std::bind_front(CopyCommits, sources, commit.record),
+          std::bind_front(ReadState, sources, commit.record)};
+}
+
+CopyOrigin OpenArchivedOrigin(const SourceArchive& archive, const RunCommit& commit) {
+  const ArchiveReader& reader = archive.reader();
+  const ArchivedStep& step = archive.GetStep(commit.record);
+  const auto copy_earlier_commits = [&reader, &step](Store& target) {
+    reader.ReadCommits(step, [&](std::vector<CommitRecord> records) {
+      std::erase(records, step.manifest.commit);
+      if (!records.empty()) target.AppendCommits(records);
+    });
+  };
+  return {commit.run_index, commit.record, copy_earlier_commits, [&reader, &step](size_t stage) {
+            return reader.LoadState(step, Stage(static_cast<int>(stage)));
+          }};
+}
+
 void WriteCopy(const fs::path& source_directory, const RunHistory& history,
-               const CommitRecord& origin, const ForkPlan& plan, const fs::path& output_directory) {
+               const CopyOrigin& origin, const ForkPlan& plan, const fs::path& output_directory) {
   FileSystem& file_system = GetPosixFileSystem();
   const fs::path staging_directory = output_directory / kStagingDirectoryName;
   CreateDurableDirectory(file_system, staging_directory);
@@ -116,14 +173,8 @@ void WriteCopy(const fs::path& source_directory, const RunHistory& history,
   for (const auto& entry : fs::directory_iterator(staging_directory)) fs::remove_all(entry);
   CreatePrivateStateDirectory(staging_directory);
 
-  std::vector<fs::path> directories = {source_directory};
-  std::vector<StoreReader> sources;
-  const int parent_index = history.back().parent_index;
-  for (const fs::path& path : ListStateDirectories(file_system, source_directory)) {
-    directories.push_back(path);
-    if (GetCurrentRunIndex(ReadRunHistory(path)) < parent_index) continue;  // It missed that fork.
-    sources.push_back(StoreReader(file_system, path).SelectRun(parent_index));
-  }
+  std::vector<fs::path> directories = ListStateDirectories(file_system, source_directory);
+  directories.insert(directories.begin(), source_directory);
   for (const fs::path& directory : directories) {
     for (const char* name : kInputDirectoryNames)
       CopyDirectory(directory / name, output_directory / name);
@@ -131,14 +182,20 @@ void WriteCopy(const fs::path& source_directory, const RunHistory& history,
   for (const fs::path& directory : directories) {
     CopyVerifiedInputs(directory, history, output_directory);
   }
+  if (origin.source_index != history.back().parent_index)
+    RecordMovedTokenizer(history, origin.source_index, output_directory);
   plan.WriteFileLists(output_directory);
   plan.WriteChatTemplate(output_directory, history);
   {
     Store store(file_system, staging_directory, history.front().run_id, history);
     store.Open(/*max_recent_commits=*/1);
-    CopyCommits(sources, origin, store);
-    for (size_t stage = 0; stage < origin.state_digests.size(); ++stage) {
-      CopyCheckpoint(sources, origin, stage, store);
+    origin.copy_earlier_commits(store);
+    store.AppendCommits({origin.record});
+    for (size_t stage = 0; stage < origin.record.state_digests.size(); ++stage) {
+      const SharedBytes state = origin.read_state(stage);
+      const StateInfo info = ParseStateInfo(state.span());
+      FARPIPE_CHECK(info.digest == origin.record.state_digests[stage]);
+      store.SaveCheckpoint({info}, state);
     }
   }
   ReplaceTextFile(file_system, staging_directory / kCopyMarkerName, "");
@@ -147,25 +204,32 @@ void WriteCopy(const fs::path& source_directory, const RunHistory& history,
   ActivateRun(file_system, output_directory, history);
 }
 
-}  // namespace
-
-ForkResult CopyFork(ForkRequest request, const fs::path& output_directory) {
+ForkResult CreateBranch(ForkRequest request, const DirectoryCommit& selected,
+                        const std::function<CopyOrigin(const RunCommit&)>& open_origin,
+                        const fs::path& output_directory) {
   const fs::path& source = request.record_directory;
-  CheckDirectoryIsCompatible(source);
-  auto [history, commit, last_step] = SelectDirectoryCommit(request);
-  if (!request.step) {
-    PinInventory inventory = ReadOutputInventory(source);
-    // A running source has committed those checkpoints by now.
-    inventory.commit_steps = ReadOutputInventory(source).commit_steps;
-    CheckLogHasLastStep(inventory, last_step);
-  }
+  auto [history, commit, last_step] = selected;
   // The source keeps its later forks, so the copy neither abandons nor repeats any.
   commit.run_index = FindComputingRun(history, commit.run_index, commit.record.step);
   if (request.step) history.resize(commit.run_index + 1);
   request.is_forced = true;
   ForkResult result;
-  const ForkPlan plan(request, history, commit);
+  ForkPlan plan(request, history, commit);
+  CopyOrigin origin = open_origin(commit);
+  if (const auto layers = plan.FindNewLayers(commit.run_index)) {
+    const LayerMove move(plan.history(), commit, *layers, origin.read_state);
+    plan.AddMovedRun(move.run());
+    origin.record = move.ComputeCommit();
+    origin.read_state = std::bind_front(&LayerMove::ComputeState, move);
+    commit = {GetCurrentRunIndex(plan.history()), origin.record};
+  }
   plan.AppendFork(commit, last_step, result);
+  result.history.back().is_side_branch = true;
+  if (commit.run_index != origin.source_index) {
+    result.notes.push_back(fmt::format("run {} has step {} with the new model.layers_per_stage",
+                                       result.history.at(commit.run_index).run_id.ToHex(),
+                                       commit.record.step));
+  }
   CheckForkData(result.history, source);
   const RunHistory stored = ReadOutputHistory(output_directory);
   result.is_repeated =
@@ -177,8 +241,39 @@ ForkResult CopyFork(ForkRequest request, const fs::path& output_directory) {
   CreateDurableDirectory(GetPosixFileSystem(), fs::absolute(output_directory));
   const auto lock = GetPosixFileSystem().LockDirectory(output_directory);
   CheckOutputIsEmpty(source, output_directory);
-  WriteCopy(source, result.history, commit.record, plan, fs::absolute(output_directory));
+  WriteCopy(source, result.history, origin, plan, fs::absolute(output_directory));
   return result;
+}
+
+}  // namespace
+
+ForkResult CopyFork(const ForkRequest& request, const fs::path& output_directory) {
+  const fs::path& source = request.record_directory;
+  CheckDirectoryIsCompatible(source);
+  const DirectoryCommit selected = SelectDirectoryCommit(request);
+  if (!request.step) {
+    PinInventory inventory = ReadOutputInventory(source);
+    // A running source has committed those checkpoints by now.
+    inventory.commit_steps = ReadOutputInventory(source).commit_steps;
+    CheckLogHasLastStep(inventory, selected.last_step);
+  }
+  return CreateBranch(request, selected, std::bind_front(OpenStoredOrigin, source),
+                      output_directory);
+}
+
+ForkResult CopyArchivedFork(ForkRequest request, const std::string& location,
+                            const fs::path& output_directory) {
+  if (!IsS3Url(location)) CheckOutputIsOutside(location, output_directory);
+  const SourceArchive archive(location);
+  request.record_directory = archive.record_directory();
+  RunHistory history = archive.reader().history();
+  AddRecordedMixtures(archive.record_directory(), history);
+  const CheckpointInventory inventory = archive.reader().CreateInventory();
+  Step last_step = history.back().fork_step;
+  for (const CommitRecord& record : inventory.commits) last_step = std::max(last_step, record.step);
+  const RunCommit commit = SelectForkCommit(request, StepCatalog({inventory}), last_step);
+  return CreateBranch(request, {history, commit, last_step},
+                      std::bind_front(OpenArchivedOrigin, std::cref(archive)), output_directory);
 }
 
 void CheckCopyIsComplete(const fs::path& output_directory) {

@@ -10,7 +10,11 @@ namespace farpipe {
 
 // Only reads `request.record_directory`, whose run may be going. `output_directory` must be empty,
 // or hold the result of the same call, which may be incomplete. Throws Error.
-ForkResult CopyFork(ForkRequest request, const std::filesystem::path& output_directory);
+ForkResult CopyFork(const ForkRequest& request, const std::filesystem::path& output_directory);
+
+// The same for the archive at `location`. Without --fork-at, it takes the newest archived step.
+ForkResult CopyArchivedFork(ForkRequest request, const std::string& location,
+                            const std::filesystem::path& output_directory);
 
 // Throws Error if CopyFork has begun in `output_directory`, and has not committed its fork.
 void CheckCopyIsComplete(const std::filesystem::path& output_directory);

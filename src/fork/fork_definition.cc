@@ -6,6 +6,8 @@
 #include <algorithm>
 
 #include "config/gradient_noise.h"
+#include "config/loss_estimate.h"
+#include "config/method_description.h"
 #include "config/optimizer_defaults.h"
 #include "fork/rank_check.h"
 #include "stage/initial_weights.h"
@@ -26,6 +28,15 @@ void CheckModelIsUnchanged(const RunDefinition& parent, const RunDefinition& for
     return lines;
   };
   if (list_model_lines(parent) == list_model_lines(fork)) return;
+  RunDefinition moved = parent;
+  moved.model.layers_per_stage = fork.model.layers_per_stage;
+  if (list_model_lines(moved) == list_model_lines(fork) && !IsSubspaceModel(parent) &&
+      fork.GetStageCount() == parent.GetStageCount() &&
+      fork.model.GetLayerCount() == parent.model.GetLayerCount()) {
+    throw Error(
+        "a fork that changes model.layers_per_stage needs --output, because it rewrites the "
+        "checkpoints of all stages");
+  }
   throw Error(
       "a fork cannot change the model: {}. To change it, export the run and start another with "
       "data.initial_weights",
@@ -121,7 +132,8 @@ RunRecord CreateFork(const RunHistory& history, const RunCommit& commit, ForkCha
       std::make_shared<const RunDefinition>(ParseDefinition(history.at(parent_index).definition));
 
   const RunRecord& base = history.at(changes.base_index);
-  RunDefinition inherited = ParseDefinition(base.definition);
+  const RunDefinition base_definition = ParseDefinition(base.definition);
+  RunDefinition inherited = base_definition;
   if (inherited.training.validation_microbatches == 0 && !config.data.validation.empty() &&
       HasOtherValidationData(base, changes.data)) {
     inherited.training.validation_microbatches = TrainingSettings().validation_microbatches;
@@ -137,7 +149,7 @@ RunRecord CreateFork(const RunHistory& history, const RunCommit& commit, ForkCha
                                .data_position = parent->GetDataPosition(step)}};
   SetMixtureStart(*parent, history[parent_index], changes.data, inherited.origin.fork);
   // A base without commits has these positions already, and knows which sources have grown.
-  if (const ForkPoint base_point = ParseDefinition(base.definition).origin.fork;
+  if (const ForkPoint base_point = base_definition.origin.fork;
       base_point.commit_digest == inherited.origin.fork.commit_digest &&
       HasData(base, data_digest)) {
     inherited.origin.fork.mixture_position = base_point.mixture_position;
@@ -156,6 +168,11 @@ RunRecord CreateFork(const RunHistory& history, const RunCommit& commit, ForkCha
         parent->optimizer.name == "adamw" ? parent->origin.fork.moment_reset_step : step.value();
     // int8 is the default of Muon only.
     if (inherited.optimizer.name != "adamw") inherited.training.precision = "bf16";
+    ResolveDefinition(config, &inherited);
+  }
+  // Sampling is the default of Muon in int8 only.
+  if (IsSampledBackwardMeasured(base_definition) && !IsSampledBackwardMeasured(config.definition)) {
+    inherited.training.backward = "exact";
     ResolveDefinition(config, &inherited);
   }
   // Subspaces cannot be added to a trained model, but a standard model's boundaries can compress.

@@ -57,6 +57,26 @@ void ForkPlan::AppendFork(const RunCommit& commit, Step last_step, ForkResult& r
   result.history.push_back(fork);
 }
 
+std::optional<std::vector<int>> ForkPlan::FindNewLayers(int run_index) const {
+  const std::vector<int>& layers = changes_.config.definition.model.layers_per_stage;
+  if (!changes_.config.given_settings.contains("model.layers_per_stage") ||
+      layers == ParseDefinition(history_.at(run_index).definition).model.layers_per_stage) {
+    return std::nullopt;
+  }
+  return layers;
+}
+
+void ForkPlan::AddMovedRun(RunRecord run) {
+  // The base's data positions belong to the commit that the move replaces.
+  if (const Step step = history_.at(changes_.base_index).fork_step; step > run.fork_step) {
+    throw Error(
+        "the current fork has no commit of its own yet; to change model.layers_per_stage, start it "
+        "first, or pass --fork-at {}",
+        step);
+  }
+  history_.push_back(std::move(run));
+}
+
 void ForkPlan::WriteFileLists(const std::filesystem::path& directory) const {
   for (const TokenFileList* list : {&changes_.data.base_file_list, &changes_.data.file_list}) {
     if (!list->sources.empty()) WriteTokenFileList(directory, *list);

@@ -40,6 +40,12 @@ class ForkPlan {
   // setting that the abandoned forks changed, or if the fork would repeat a rollback.
   void AppendFork(const RunCommit& commit, Step last_step, ForkResult& result) const;
 
+  // The fork's model.layers_per_stage, if it differs from that of the run at `run_index`.
+  std::optional<std::vector<int>> FindNewLayers(int run_index) const;
+  const RunHistory& history() const { return history_; }
+  // Appends the run of a LayerMove, whose commit AppendFork may then take. Throws Error.
+  void AddMovedRun(RunRecord run);
+
   // Durably records the token files that the plan has opened.
   void WriteFileLists(const std::filesystem::path& directory) const;
   // Durably records a chat template that only the fork's paths have, for the last run of `history`.

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <map>
+#include <numeric>
 #include <set>
 #include <utility>
 
@@ -14,6 +15,7 @@
 #include "data/tokenizer_record.h"
 #include "kernels/thread_pool.h"
 #include "stage/stage_state.h"
+#include "stage/state_sizes.h"
 #include "store/run_directory.h"
 #include "store/state_directories.h"
 #include "store/step_selection.h"
@@ -143,6 +145,34 @@ class Catalog {
   std::map<Digest, Copies> copies_;
 };
 
+// A small model's steps may be too short for one download after another.
+bool IsLargeModel(ByteSpan state_bytes) {
+  constexpr uint64_t kMaxSmallSizeBytes = 128 << 20;
+  const std::vector<uint64_t> sizes = ListStateSizes(ReadStateDefinition(state_bytes));
+  return std::accumulate(sizes.begin(), sizes.end(), uint64_t{0}) > kMaxSmallSizeBytes;
+}
+
+// `catalog` points into `sources`, which also hold the lease on a cluster's checkpoints.
+CommittedStep DeferStates(const std::shared_ptr<const std::vector<CheckpointSource>>& sources,
+                          const Catalog& catalog, const CommitRecord& record,
+                          SharedBytes first_state) {
+  CommittedStep step{.record = record,
+                     .definition = ReadStateDefinition(first_state.span()),
+                     .run_id = ParseStateInfo(first_state.span()).run_id};
+  step.fetch_state = [sources, catalog, record,
+                      cached =
+                          std::make_shared<SharedBytes>(std::move(first_state))](size_t stage) {
+    SharedBytes state = stage == 0 ? std::exchange(*cached, {}) : SharedBytes();
+    if (state.empty()) state = catalog.FetchState(record.state_digests.at(stage));
+    if (!state.empty()) return state;
+    throw StateUnavailableError(
+        "cannot load step {}: found no intact checkpoint of stage {}; choose a snapshot with "
+        "--step",
+        record.step, stage);
+  };
+  return step;
+}
+
 }  // namespace
 
 std::vector<CheckpointSource> ListDirectorySources(const std::filesystem::path& directory) {
@@ -185,8 +215,11 @@ std::vector<CheckpointSource> ListWorkerSources(const std::string& target,
   return sources;
 }
 
-CommittedStep LoadCommittedStep(const std::vector<CheckpointSource>& sources,
-                                std::optional<Step> step, const std::string& run_selector) {
+CommittedStep LoadCommittedStep(const std::vector<CheckpointSource>& given_sources,
+                                std::optional<Step> step, const std::string& run_selector,
+                                StateLoading loading) {
+  const auto shared_sources = std::make_shared<const std::vector<CheckpointSource>>(given_sources);
+  const std::vector<CheckpointSource>& sources = *shared_sources;
   // All stages are requested at once, so that a slow download does not outlast their retention.
   ThreadPool pool(kMaxConcurrentQueries);
   std::set<Digest> failed_states;
@@ -214,8 +247,18 @@ CommittedStep LoadCommittedStep(const std::vector<CheckpointSource>& sources,
     }
     const CommitRecord& record = *found;
     std::vector<SharedBytes> states(record.state_digests.size());
+    if (loading == StateLoading::kOnDemand) {
+      states[0] = catalog.FetchState(record.state_digests[0]);
+      if (states[0].empty()) {
+        failed_states.insert(record.state_digests[0]);
+        failed_step = record.step;
+        continue;
+      }
+      if (IsLargeModel(states[0].span()))
+        return DeferStates(shared_sources, catalog, record, std::move(states[0]));
+    }
     pool.ParallelFor(states.size(), [&](size_t stage) {
-      states[stage] = catalog.FetchState(record.state_digests[stage]);
+      if (states[stage].empty()) states[stage] = catalog.FetchState(record.state_digests[stage]);
     });
 
     const size_t failure_count = failed_states.size();

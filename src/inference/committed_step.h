@@ -23,10 +23,25 @@ struct CheckpointSource {
 // Every stage's state after one committed step, verified against the commit record.
 struct CommittedStep {
   CommitRecord record;
-  std::vector<SharedBytes> state_bytes;
+  std::vector<SharedBytes> state_bytes;  // Empty if `fetch_state` is set.
   // Read from the states. It omits the initial weights, so it cannot reproduce state 0.
   RunDefinition definition;
   Digest run_id;
+  // Only with StateLoading::kOnDemand. Throws StateUnavailableError.
+  std::function<SharedBytes(size_t stage)> fetch_state;
+
+  SharedBytes GetState(size_t stage) const {
+    return fetch_state ? fetch_state(stage) : state_bytes.at(stage);
+  }
+};
+
+// kOnDemand leaves the states of a large model to CommittedStep::fetch_state.
+enum class StateLoading : uint8_t { kAll, kOnDemand };
+
+// Every copy of a state was damaged, or was deleted after LoadCommittedStep had listed it.
+class StateUnavailableError : public Error {
+ public:
+  using Error::Error;
 };
 
 // Returns a source for each state directory in `directory`, which is one itself or the output
@@ -41,6 +56,7 @@ std::vector<CheckpointSource> ListWorkerSources(const std::string& target,
 // that StepCatalog::SelectRun gives. A damaged or deleted copy is replaced by another. Throws
 // Error, listing the available steps.
 CommittedStep LoadCommittedStep(const std::vector<CheckpointSource>& sources,
-                                std::optional<Step> step, const std::string& run_selector = "");
+                                std::optional<Step> step, const std::string& run_selector = "",
+                                StateLoading loading = StateLoading::kAll);
 
 }  // namespace farpipe

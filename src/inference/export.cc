@@ -5,14 +5,16 @@
 #include <unistd.h>
 
 #include <nlohmann/json.hpp>
+#include <numeric>
 #include <regex>
 
+#include "base/cgroup.h"
 #include "base/permissions.h"
 #include "base/text_file.h"
+#include "config/method_description.h"
 #include "data/tokenizer_export.h"
 #include "inference/model_tensors.h"
 #include "inference/modeling_source.h"
-#include "kernels/buffer.h"
 #include "kernels/convert.h"
 #include "stage/initial_weights.h"
 #include "stage/transformers_config.h"
@@ -23,11 +25,18 @@ namespace {
 
 using Json = nlohmann::ordered_json;
 
-Json DescribeBoundaries(const ModelTensors& model) {
+constexpr const char* kLlamaCppNotice =
+    "In llama.cpp, this model needs `--override-kv tokenizer.ggml.add_space_prefix=bool:false`. "
+    "Its tokenizer adds no space before a text, but llama.cpp's converter ignores "
+    "`add_prefix_space` for qwen2 and qwen3 models. To store the setting in the GGUF file, give "
+    "that option to `llama-quantize`, whose type `COPY` keeps the weights. transformers needs no "
+    "option.\n";
+
+Json DescribeBoundaries(const ModelSettings& settings, const CompressionLayout& compression) {
   Json boundaries = Json::array();
   int next_layer = 0;
-  for (const BoundaryLayout& boundary : model.compression.boundaries) {
-    next_layer += model.definition.model.layers_per_stage[boundaries.size()];
+  for (const BoundaryLayout& boundary : compression.boundaries) {
+    next_layer += settings.layers_per_stage[boundaries.size()];
     boundaries.push_back({{"next_layer", next_layer},
                           {"rank", boundary.rank},
                           {"uses_anchors", boundary.uses_anchors}});
@@ -46,10 +55,11 @@ int64_t GetMaxPositionCount(const RunDefinition& definition) {
   return std::max<int64_t>(count, definition.training.sequence_length);
 }
 
-Json CreateModelConfig(const CommittedStep& step, const ModelTensors& model, ExportType type) {
-  const ModelSettings& settings = model.definition.model;
+Json CreateModelConfig(const CommittedStep& step, ExportType type) {
+  const RunDefinition& definition = step.definition;
+  const ModelSettings& settings = definition.model;
   Json config = DescribeModel(settings);
-  config.update({{"max_position_embeddings", GetMaxPositionCount(model.definition)},
+  config.update({{"max_position_embeddings", GetMaxPositionCount(definition)},
                  {"tie_word_embeddings", false},
                  {"torch_dtype", type == ExportType::kBf16 ? "bfloat16" : "float32"},
                  // Without it, transformers takes a large tokenizer for Mistral's, with a bug.
@@ -60,7 +70,9 @@ Json CreateModelConfig(const CommittedStep& step, const ModelTensors& model, Exp
                   {{"run_id", step.run_id.ToHex()},
                    {"step", step.record.step.value()},
                    {"digest", ComputeCommitDigest(step.record).ToHex()}}}});
-  if (model.IsCompressed()) {
+  if (IsSubspaceModel(definition)) {
+    const CompressionLayout compression =
+        ResolveCompression(definition.compression, definition.GetPipelineShape());
     config.update({{"architectures", {"FarpipeForCausalLM"}},
                    {"model_type", "farpipe"},
                    {"base_model_type", config["model_type"]},
@@ -68,8 +80,8 @@ Json CreateModelConfig(const CommittedStep& step, const ModelTensors& model, Exp
                     {{"AutoConfig", "modeling_farpipe.FarpipeConfig"},
                      {"AutoModel", "modeling_farpipe.FarpipeModel"},
                      {"AutoModelForCausalLM", "modeling_farpipe.FarpipeForCausalLM"}}},
-                   {"anchor_ranks", model.compression.anchor_ranks},
-                   {"boundaries", DescribeBoundaries(model)}});
+                   {"anchor_ranks", compression.anchor_ranks},
+                   {"boundaries", DescribeBoundaries(settings, compression)}});
   }
   return config;
 }
@@ -81,34 +93,61 @@ std::string CreateModelingSource(const ModelSettings& settings) {
                             base_class.substr(0, base_class.find("ForCausalLM")));
 }
 
-void RoundTensors(TensorMap& tensors) {
-  for (auto& [name, tensor] : tensors) {
-    const std::span values(reinterpret_cast<const float*>(tensor.bytes.span().data()),
-                           tensor.bytes.size() / sizeof(float));
-    const auto rounded = std::make_shared<Buffer<Bf16>>(values.size());
-    RoundToBf16(values, rounded->span());
-    tensor.dtype = "BF16";
-    tensor.bytes = {rounded, AsBytes(rounded->span())};
+// Holds one stage's state at a time. Returns the codec states.
+TensorMap WriteWeights(const CommittedStep& step, ExportType type,
+                       const std::filesystem::path& path) try {
+  const bool is_bf16 = type == ExportType::kBf16;
+  const Stage end_stage(step.definition.GetStageCount());
+  std::vector<SafetensorsWriter::Entry> entries;
+  for (Stage stage; stage < end_stage; ++stage) {
+    for (const auto& [name, tensor] : ListStageWeights(step, stage)) {
+      entries.push_back(
+          {name, is_bf16 ? "BF16" : "F32", tensor.shape,
+           std::accumulate(tensor.shape.begin(), tensor.shape.end(),
+                           is_bf16 ? sizeof(Bf16) : sizeof(float), std::multiplies())});
+    }
   }
+  SafetensorsWriter writer(path, std::move(entries));
+  ThreadPool pool(CountUsableCpus());
+  TensorMap codec_states;
+  for (Stage stage; stage < end_stage; ++stage) {
+    ModelTensors part = CollectStageTensors(step, stage, pool);
+    for (const auto& [name, tensor] : part.weights) {
+      const std::span values(reinterpret_cast<const float*>(tensor.bytes.span().data()),
+                             tensor.bytes.size() / sizeof(float));
+      std::vector<Bf16> rounded(is_bf16 ? values.size() : 0);
+      if (is_bf16) RoundToBf16(values, rounded);
+      writer.AppendTensor(name, is_bf16 ? AsBytes(std::span(rounded)) : tensor.bytes.span());
+    }
+    codec_states.merge(part.codec_states);
+  }
+  writer.Finish();
+  return codec_states;
+} catch (const Error&) {
+  std::error_code ignored;
+  std::filesystem::remove(path, ignored);  // A directory that is written in place stays empty.
+  throw;
 }
 
 // Nothing loads the model before config.json, which is written last.
 void WriteFiles(const CommittedStep& step, const std::optional<TokenizerFile>& tokenizer,
                 ExportType type, const std::filesystem::path& directory) {
-  ModelTensors model = CollectModelTensors(step);
-  if (type == ExportType::kBf16) RoundTensors(model.weights);
-  Json config = CreateModelConfig(step, model, type);
+  Json config = CreateModelConfig(step, type);
   FileContents files;
   if (tokenizer) {
     ExportedTokenizer exported = ExportTokenizer(
-        *tokenizer, {.model_type = config["model_type"], .use = GetTokenizerUse(model.definition)});
+        *tokenizer, {.model_type = config["model_type"], .use = GetTokenizerUse(step.definition)});
     config.update(exported.token_ids);
     files = std::move(exported.files);
+    if (exported.needs_llama_cpp_override) {
+      fmt::print(stderr, "farpipe: warning: {}", kLlamaCppNotice);
+      files["README.md"] = kLlamaCppNotice;  // For those who get only the directory.
+    }
   }
-  WriteSafetensors(directory / "model.safetensors", model.weights);
-  if (model.IsCompressed()) {
-    WriteSafetensors(directory / kCodecStatesFileName, model.codec_states);
-    files["modeling_farpipe.py"] = CreateModelingSource(model.definition.model);
+  const TensorMap codec_states = WriteWeights(step, type, directory / "model.safetensors");
+  if (IsSubspaceModel(step.definition)) {
+    WriteSafetensors(directory / kCodecStatesFileName, codec_states);
+    files["modeling_farpipe.py"] = CreateModelingSource(step.definition.model);
   }
   WriteFileContents(files, directory);
   GetPosixFileSystem().SyncDirectory(directory);

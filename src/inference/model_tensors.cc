@@ -10,54 +10,86 @@
 namespace farpipe {
 namespace {
 
-void AddStageTensors(const StageEngine& engine, const StatePtr& state, ModelTensors& model) {
-  const StageContext& context = engine.context();
-  const auto add_weight = [&](const std::string& name, std::vector<size_t> shape,
-                              std::shared_ptr<const void> owner, std::span<const float> values) {
-    model.weights[name] = {"F32", std::move(shape), {std::move(owner), AsBytes(values)}};
-  };
+StageEngine CreateEngine(const CommittedStep& step, Stage stage) {
+  return {std::make_shared<const RunDefinition>(step.definition), step.run_id, stage, nullptr};
+}
+
+ModelTensors CreateEmptyModel(const RunDefinition& definition) {
+  return {definition, ResolveCompression(definition.compression, definition.GetPipelineShape())};
+}
+
+TensorMap ListWeights(const StageContext& context) {
+  TensorMap weights;
   const std::vector<TensorSpec> specs = ListTensors(context.shape);
   for (size_t index = 0; index < context.parameters.size(); ++index) {
     const Parameter& parameter = context.parameters[index];
     std::vector<size_t> shape = {parameter.row_count, parameter.column_count};
     if (index < specs.size()) shape = specs[index].GetDimensions();
-    add_weight(parameter.name, shape, state,
-               parameter.GetSlot(state->bytes.span(), Slot::kWeights));
+    weights[parameter.name] = {"F32", shape};
   }
   if (context.anchors && context.stage > Stage(0)) {
     const ConstMatrixView<float> view = context.anchors->GetExpansion();
-    const auto expansion =
-        std::make_shared<const std::vector<float>>(view.data, view.GetRow(view.row_count));
-    add_weight(GetAnchorExpansionName(context.stage), {view.row_count, view.column_count},
-               expansion, *expansion);
+    weights[GetAnchorExpansionName(context.stage)] = {"F32", {view.row_count, view.column_count}};
   }
   if (context.output_codec && context.output_codec->layout().IsSubspace()) {
-    // The version that validation uses.
-    const CodecPtr codec = GetCodecVersion(
-        *state->codec_state, state->info.step + 1 + model.definition.training.update_delay);
     const auto rank = static_cast<size_t>(context.output_codec->layout().rank);
-    add_weight(GetProjectorName(context.stage), {context.shape.hidden_size, rank}, codec,
-               GetProjector(*codec));
-    const ByteSpan codec_state = GetCodecStateBytes(*state->codec_state);
-    model.codec_states[GetCodecStateName(context.stage)] = {
-        "U8", {codec_state.size()}, {state, codec_state}};
+    weights[GetProjectorName(context.stage)] = {"F32", {context.shape.hidden_size, rank}};
   }
+  return weights;
 }
 
 }  // namespace
 
+TensorMap ListStageWeights(const CommittedStep& step, Stage stage) {
+  return ListWeights(CreateEngine(step, stage).context());
+}
+
+ModelTensors CollectStageTensors(const CommittedStep& step, Stage stage, ThreadPool& pool) {
+  const StageEngine engine = CreateEngine(step, stage);
+  const StageContext& context = engine.context();
+  const StatePtr state = engine.DecodeState(step.GetState(stage.value()), pool);
+  ModelTensors model = CreateEmptyModel(step.definition);
+  model.weights = ListWeights(context);
+  for (const Parameter& parameter : context.parameters) {
+    model.weights.at(parameter.name).bytes = {
+        state, AsBytes(parameter.GetSlot(state->bytes.span(), Slot::kWeights))};
+  }
+  if (const auto entry = model.weights.find(GetAnchorExpansionName(stage));
+      entry != model.weights.end()) {
+    const ConstMatrixView<float> view = context.anchors->GetExpansion();
+    const auto expansion =
+        std::make_shared<const std::vector<float>>(view.data, view.GetRow(view.row_count));
+    entry->second.bytes = {expansion, AsBytes(std::span(*expansion))};
+  }
+  if (const auto entry = model.weights.find(GetProjectorName(stage));
+      entry != model.weights.end()) {
+    // The version that validation uses.
+    const CodecPtr codec = GetCodecVersion(
+        *state->codec_state, state->info.step + 1 + model.definition.training.update_delay);
+    entry->second.bytes = {codec, AsBytes(GetProjector(*codec))};
+    const ByteSpan codec_state = GetCodecStateBytes(*state->codec_state);
+    model.codec_states[GetCodecStateName(stage)] = {
+        "U8", {codec_state.size()}, SharedBytes(Bytes(codec_state.begin(), codec_state.end()))};
+  }
+  return model;
+}
+
 ModelTensors CollectModelTensors(const CommittedStep& step) {
-  const auto definition = std::make_shared<const RunDefinition>(step.definition);
-  ModelTensors model{*definition,
-                     ResolveCompression(definition->compression, definition->GetPipelineShape())};
+  ModelTensors model = CreateEmptyModel(step.definition);
   std::mutex mutex;
   // Decoding hashes the whole state, so the stages are decoded concurrently.
-  ThreadPool pool(std::min(definition->GetStageCount(), CountAvailableCpus()));
-  pool.ParallelFor(step.state_bytes.size(), [&](size_t stage) {
-    const StageEngine engine(definition, step.run_id, Stage(static_cast<int>(stage)), nullptr);
-    const StatePtr state = engine.DecodeState(step.state_bytes[stage], pool);
+  ThreadPool pool(
+      step.fetch_state ? 1 : std::min(step.definition.GetStageCount(), CountAvailableCpus()));
+  pool.ParallelFor(step.definition.GetStageCount(), [&](size_t stage) {
+    ModelTensors part = CollectStageTensors(step, Stage(static_cast<int>(stage)), pool);
+    // A copy does not keep the optimizer's state in memory.
+    for (auto& [name, tensor] : part.weights) {
+      const ByteSpan bytes = tensor.bytes.span();
+      if (step.fetch_state) tensor.bytes = SharedBytes(Bytes(bytes.begin(), bytes.end()));
+    }
     const std::lock_guard lock(mutex);
-    AddStageTensors(engine, state, model);
+    model.weights.merge(part.weights);
+    model.codec_states.merge(part.codec_states);
   });
   return model;
 }

@@ -2,6 +2,7 @@
 
 #include "data/document_tokens.h"
 #include "inference/committed_step.h"
+#include "kernels/thread_pool.h"
 #include "stage/safetensors.h"
 
 namespace farpipe {
@@ -14,12 +15,16 @@ struct ModelTensors {
   // projectors (stage/initial_weights.h has their names).
   TensorMap weights;
   TensorMap codec_states;
-
-  bool IsCompressed() const { return !codec_states.empty(); }
 };
 
 // The tensors share the storage of the step's states.
 ModelTensors CollectModelTensors(const CommittedStep& step);
+
+// The same for one stage. The codec's state is a copy.
+ModelTensors CollectStageTensors(const CommittedStep& step, Stage stage, ThreadPool& pool);
+
+// Returns the names and shapes of the weights of CollectStageTensors, without reading a state.
+TensorMap ListStageWeights(const CommittedStep& step, Stage stage);
 
 TokenizerUse GetTokenizerUse(const RunDefinition& definition);
 

@@ -98,6 +98,19 @@ HWY_INLINE void MaskLaterKeys(size_t first_key, size_t first_query, ScoreTile& t
   }
 }
 
+// products[row] = left[row] . right[row]
+inline void ComputeRowProducts(MatrixView<const Bf16> left, MatrixView<const Bf16> right,
+                               std::span<float> products) {
+  for (size_t row = 0; row < left.row_count; ++row) {
+    LaneSum sum;
+    for (size_t i = 0; i < left.column_count; i += kLaneCount) {
+      const size_t count = left.column_count - i;
+      sum.AddProduct(LoadFloats(&left(row, i), count), LoadFloats(&right(row, i), count));
+    }
+    products[row] = sum.ComputeTotal();
+  }
+}
+
 // output (+)= left * right[first_row : first_row + row_count]
 inline void MultiplyByRows(LeftWords left, const PackedMatrix& right, size_t first_row,
                            size_t row_count, MatrixView<float> output, bool accumulate) {

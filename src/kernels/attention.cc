@@ -1,38 +1,88 @@
 #include "kernels/attention.h"
 
+#include <algorithm>
 #include <array>
+#include <functional>
 
 #include "kernels/bf16_attention.h"
 #include "kernels/int8_attention.h"
 
 namespace farpipe {
+namespace {
+
+AttentionInputs SliceTokens(const AttentionInputs& inputs, size_t token_count) {
+  return {inputs.query.SliceRows(0, token_count), inputs.key.SliceRows(0, token_count),
+          inputs.value.SliceRows(0, token_count)};
+}
+
+MatrixView<float> SelectGradient(AttentionGradients& gradients, AttentionOperand operand) {
+  return std::array{&gradients.query, &gradients.key, &gradients.value}
+      .at(static_cast<size_t>(operand))
+      ->view();
+}
+
+void EmitGradients(const AttentionGradients& gradients, AttentionGradientSink sink) {
+  sink(AttentionOperand::kQuery, 0, gradients.query.view());
+  sink(AttentionOperand::kKey, 0, gradients.key.view());
+  sink(AttentionOperand::kValue, 0, gradients.value.view());
+}
+
+// Each query's terms are computed in the format of its forward pass.
+void RunSampledBackward(NumberFormat format, const AttentionInputs& inputs,
+                        const AttentionResult& result, MatrixView<const Bf16> output_gradient,
+                        AttentionGradientSink sink) {
+  size_t int8_count = 0;
+  if (format == NumberFormat::kInt8) {
+    const Int8AttentionInputs quantized(inputs);
+    int8_count = quantized.accurate_query_count;
+    if (int8_count == output_gradient.row_count) {
+      return RunSampledInt8AttentionBackward(quantized, result, output_gradient, sink);
+    }
+  }
+  AttentionGradients gradients =
+      RunSampledBf16AttentionBackward(inputs, result, output_gradient, int8_count);
+  if (int8_count > 0) {
+    RunSampledInt8AttentionBackward(
+        Int8AttentionInputs(SliceTokens(inputs, int8_count)),
+        {result.output.SliceRows(0, int8_count), result.log_sums, result.sampler},
+        output_gradient.SliceRows(0, int8_count),
+        [&](AttentionOperand operand, size_t first_token, MatrixView<const float> rows) {
+          for (size_t row = 0; row < rows.row_count; ++row) {
+            const std::span sums = SelectGradient(gradients, operand).GetRowSpan(first_token + row);
+            std::ranges::transform(sums, rows.GetRowSpan(row), sums.begin(), std::plus());
+          }
+        });
+  }
+  EmitGradients(gradients, sink);
+}
+
+}  // namespace
 
 void RunAttentionForward(NumberFormat format, const AttentionInputs& inputs,
-                         MatrixView<Bf16> output, std::span<float> log_sums, size_t first_query) {
+                         MatrixView<Bf16> output, std::span<float> log_sums, size_t first_query,
+                         AttentionSampler* sampler) {
   if (format == NumberFormat::kBf16) {
-    return RunBf16AttentionForward(inputs, output, log_sums, first_query);
+    return RunBf16AttentionForward(inputs, output, log_sums, first_query, sampler);
   }
   const Int8AttentionInputs quantized(inputs);
   const size_t int8_count = quantized.accurate_query_count;
   if (int8_count < output.row_count) {
-    RunBf16AttentionForward(inputs, output, log_sums, std::max(first_query, int8_count));
+    RunBf16AttentionForward(inputs, output, log_sums, std::max(first_query, int8_count), sampler);
   }
   if (first_query < int8_count) {
-    RunInt8AttentionForward(quantized, output.SliceRows(0, int8_count), log_sums, first_query);
+    RunInt8AttentionForward(quantized, output.SliceRows(0, int8_count), log_sums, first_query,
+                            sampler);
   }
 }
 
 void RunAttentionBackward(NumberFormat format, const AttentionInputs& inputs,
                           const AttentionResult& result, MatrixView<const Bf16> output_gradient,
                           AttentionGradientSink sink) {
-  const auto run_bf16_backward = [&](const AttentionResult& bf16_result) {
-    const AttentionGradients gradients =
-        RunBf16AttentionBackward(inputs, bf16_result, output_gradient);
-    sink(AttentionOperand::kQuery, 0, gradients.query.view());
-    sink(AttentionOperand::kKey, 0, gradients.key.view());
-    sink(AttentionOperand::kValue, 0, gradients.value.view());
-  };
-  if (format == NumberFormat::kBf16) return run_bf16_backward(result);
+  if (result.sampler != nullptr)
+    return RunSampledBackward(format, inputs, result, output_gradient, sink);
+  if (format == NumberFormat::kBf16) {
+    return EmitGradients(RunBf16AttentionBackward(inputs, result, output_gradient), sink);
+  }
   const size_t length = result.output.row_count;
   const Int8AttentionInputs quantized(inputs);
   const size_t int8_count = quantized.accurate_query_count;
@@ -44,11 +94,11 @@ void RunAttentionBackward(NumberFormat format, const AttentionInputs& inputs,
   CopyMatrix(result.output, output.view());
   std::ranges::copy(result.log_sums, log_sums.data());
   if (int8_count > 0) {
-    const auto slice = [&](auto rows) { return rows.SliceRows(0, int8_count); };
-    RunBf16AttentionForward({slice(inputs.query), slice(inputs.key), slice(inputs.value)},
-                            slice(output.view()), log_sums.span(), 0);
+    RunBf16AttentionForward(SliceTokens(inputs, int8_count), output.view().SliceRows(0, int8_count),
+                            log_sums.span(), 0);
   }
-  run_bf16_backward({output.view(), log_sums.span()});
+  EmitGradients(RunBf16AttentionBackward(inputs, {output.view(), log_sums.span()}, output_gradient),
+                sink);
 }
 
 AttentionGradients RunAttentionBackward(NumberFormat format, const AttentionInputs& inputs,
@@ -58,13 +108,10 @@ AttentionGradients RunAttentionBackward(NumberFormat format, const AttentionInpu
     return Matrix<float>(output_gradient.row_count, output_gradient.column_count);
   };
   AttentionGradients gradients{create_matrix(), create_matrix(), create_matrix()};
-  const std::array matrices = {&gradients.query, &gradients.key, &gradients.value};
   RunAttentionBackward(
       format, inputs, result, output_gradient,
       [&](AttentionOperand operand, size_t first_token, MatrixView<const float> rows) {
-        CopyMatrix(rows, matrices.at(static_cast<size_t>(operand))
-                             ->view()
-                             .SliceRows(first_token, rows.row_count));
+        CopyMatrix(rows, SelectGradient(gradients, operand).SliceRows(first_token, rows.row_count));
       });
   return gradients;
 }

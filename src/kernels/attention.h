@@ -1,12 +1,13 @@
 #pragma once
 
 // Causal attention for one head of one sequence, on the calling thread, which must have
-// flush-to-zero set. Memory is linear in the sequence length.
+// flush-to-zero set. Memory is linear in the sequence length, but for an AttentionSampler.
 //
 // NumberFormat::kInt8 changes to bf16 from the first query whose scores would be inaccurate.
 
 #include <span>
 
+#include "kernels/attention_sampler.h"
 #include "kernels/bf16.h"
 #include "kernels/function_ref.h"
 #include "kernels/matrix.h"
@@ -24,10 +25,11 @@ struct AttentionInputs {
 };
 
 // `log_sums` receives log2 of each query's sum of weights, for the backward pass. The rows of
-// `output` and `log_sums` before `first_query` may be left unwritten.
+// `output` and `log_sums` before `first_query` may be left unwritten. `sampler` is filled for a
+// sampled backward pass, and changes no result.
 void RunAttentionForward(NumberFormat format, const AttentionInputs& inputs,
-                         MatrixView<Bf16> output, std::span<float> log_sums,
-                         size_t first_query = 0);
+                         MatrixView<Bf16> output, std::span<float> log_sums, size_t first_query = 0,
+                         AttentionSampler* sampler = nullptr);
 
 // `query` and `key` lack the factor ln(2) from the derivative of 2^x.
 struct AttentionGradients {
@@ -40,6 +42,8 @@ struct AttentionGradients {
 struct AttentionResult {
   MatrixView<const Bf16> output;
   std::span<const float> log_sums;
+  // If set, the gradients are unbiased estimates from a sample of the scores.
+  const AttentionSampler* sampler = nullptr;
 };
 
 enum class AttentionOperand { kQuery, kKey, kValue };

@@ -35,6 +35,11 @@ char* MapHugePages(size_t size_bytes) {
 
 }  // namespace
 
+BlockCache& GetBlockCache() {
+  static auto* cache = new BlockCache;  // Never destroyed: static objects may own buffers.
+  return *cache;
+}
+
 BlockCache::~BlockCache() {
   while (!released_blocks_.empty()) FreeOldestBlock();
   UnmapFreePages(kPageBytes, 0);
@@ -43,15 +48,13 @@ BlockCache::~BlockCache() {
 void* BlockCache::AcquireBlock(size_t size_bytes) {
   const std::lock_guard lock(mutex_);
   const size_t peak_bytes = std::max(peak_used_bytes_, used_bytes_ + size_bytes);
-  const size_t max_mapped_bytes =
-      peak_bytes + std::min(peak_bytes / 8 + kMinSlackBytes, kMaxSlackBytes);
+  const size_t max_mapped_bytes = std::min(
+      peak_bytes + std::min(peak_bytes / 8 + kMinSlackBytes, kMaxSlackBytes), mapped_limit_bytes_);
   char* address = TakeReleasedBlock(size_bytes);
   if (address == nullptr) address = SplitFreeRange(size_bytes, max_mapped_bytes);
   used_bytes_ += size_bytes;
   peak_used_bytes_ = peak_bytes;
-  // Unmapping a part of a huge page slows the accesses to its other parts, so that comes last.
-  UnmapFreePages(kHugePageBytes, max_mapped_bytes);
-  UnmapFreePages(kPageBytes, max_mapped_bytes);
+  UnmapExcessPages(max_mapped_bytes);
   return address;
 }
 
@@ -65,6 +68,22 @@ void BlockCache::ReleaseBlock(void* address, size_t size_bytes) {
 size_t BlockCache::GetMappedBytes() const {
   const std::lock_guard lock(mutex_);
   return mapped_bytes_;
+}
+
+size_t BlockCache::GetUsedBytes() const {
+  const std::lock_guard lock(mutex_);
+  return used_bytes_;
+}
+
+void BlockCache::SetMappedLimit(size_t limit_bytes) {
+  const std::lock_guard lock(mutex_);
+  mapped_limit_bytes_ = limit_bytes;
+  UnmapFreePages(kHugePageBytes, limit_bytes);
+  while (mapped_bytes_ > limit_bytes && !released_blocks_.empty()) {
+    FreeOldestBlock();
+    UnmapFreePages(kHugePageBytes, limit_bytes);
+  }
+  UnmapExcessPages(limit_bytes);
 }
 
 // Prefers a block that this thread released, which is probably in this core's cache. Returns null
@@ -128,6 +147,12 @@ BlockCache::Ranges::iterator BlockCache::FreeOldestBlock() {
   const Block block = released_blocks_.back();
   released_blocks_.pop_back();
   return AddFreeRange(block.address, block.size_bytes);
+}
+
+// Unmapping a part of a huge page slows the accesses to its other parts, so that comes last.
+void BlockCache::UnmapExcessPages(size_t max_mapped_bytes) {
+  UnmapFreePages(kHugePageBytes, max_mapped_bytes);
+  UnmapFreePages(kPageBytes, max_mapped_bytes);
 }
 
 // Unmaps whole pages of `page_bytes` from the free ranges until `max_mapped_bytes` remain.

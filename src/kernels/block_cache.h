@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstddef>
+#include <cstdint>
 #include <deque>
 #include <map>
 #include <mutex>
@@ -28,6 +29,9 @@ class BlockCache {
   void ReleaseBlock(void* address, size_t size_bytes);
 
   size_t GetMappedBytes() const;
+  size_t GetUsedBytes() const;
+  // From now on, released blocks stay mapped only while the mapped bytes are within `limit_bytes`.
+  void SetMappedLimit(size_t limit_bytes);
 
  private:
   struct Block {
@@ -42,6 +46,7 @@ class BlockCache {
   // Both return the range after merging it with its neighbors.
   Ranges::iterator AddFreeRange(char* address, size_t size_bytes);
   Ranges::iterator FreeOldestBlock();
+  void UnmapExcessPages(size_t max_mapped_bytes);
   void UnmapFreePages(size_t page_bytes, size_t max_mapped_bytes);
 
   mutable std::mutex mutex_;
@@ -50,6 +55,10 @@ class BlockCache {
   size_t mapped_bytes_ = 0;
   size_t used_bytes_ = 0;
   size_t peak_used_bytes_ = 0;
+  size_t mapped_limit_bytes_ = SIZE_MAX;
 };
+
+// The cache of this process's Buffers.
+BlockCache& GetBlockCache();
 
 }  // namespace farpipe

@@ -15,11 +15,7 @@ namespace {
 constexpr size_t kAlignmentBytes = 64;
 // malloc serves smaller blocks from its own caches, without system calls.
 constexpr size_t kMinCachedBytes = size_t{32} << 10;
-
-BlockCache& GetBlockCache() {
-  static auto* cache = new BlockCache;  // Never destroyed: static objects may own buffers.
-  return *cache;
-}
+constexpr size_t kMaxSizeStepBytes = size_t{8} << 20;
 
 // Over-allocates from malloc, which is several times faster than aligned_alloc. The byte before the
 // block holds its offset.
@@ -33,10 +29,10 @@ void* AllocateSmallBlock(size_t size_bytes) {
 
 }  // namespace
 
-// Eight size classes per power of two.
+// Eight size classes per power of two, but none wider than kMaxSizeStepBytes.
 size_t ComputeBlockSize(size_t size_bytes) {
   if (size_bytes < kMinCachedBytes) return size_bytes + kAlignmentBytes;
-  return RoundUp(size_bytes, std::bit_floor(size_bytes) / 8);
+  return RoundUp(size_bytes, std::min(std::bit_floor(size_bytes) / 8, kMaxSizeStepBytes));
 }
 
 void* AcquireBlock(size_t size_bytes) {

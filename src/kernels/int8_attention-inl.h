@@ -51,23 +51,32 @@ class ColumnWriter {
   hn::Vec<hn::ScalableTag<int16_t>> pair_sums_;
 };
 
+// Calls visit(words, group, depth) with each word of the kLaneCount tokens from `token` of a
+// square.
+template <typename Visitor>
+HWY_INLINE void ForEachTransposedVector(const QuantizedHead& head, size_t square, size_t token,
+                                        const Visitor& visit) {
+  for (size_t group = 0; group < head.GetGroupCount(); ++group) {
+    const LeftWords rows = LeftWords::ViewRows(
+        MatrixView<const uint32_t>{head.GetBlock(square, group), kSquareSize, kGroupDepth});
+    FARPIPE_UNROLL
+    for (size_t depth = 0; depth < kGroupDepth; depth += kBlockLaneCount) {
+      const auto vectors = LoadTransposedWords(rows.Advance(token, depth));
+      FARPIPE_UNROLL
+      for (size_t i = 0; i < kBlockLaneCount; ++i) visit(vectors[i], group, depth + i);
+    }
+  }
+}
+
 // Packs one square of the head as a right factor of a product over features, one block per group.
 // The first block has the offsets of all.
 inline void PackTransposedSquare(const QuantizedHead& head, size_t square, RightBlock* blocks) {
   for (size_t token = 0; token < kSquareSize; token += kLaneCount) {
     ColumnWriter writer;
-    for (size_t group = 0; group < head.GetGroupCount(); ++group) {
-      const LeftWords rows = LeftWords::ViewRows(
-          MatrixView<const uint32_t>{head.GetBlock(square, group), kSquareSize, kGroupDepth});
-      FARPIPE_UNROLL
-      for (size_t depth = 0; depth < kGroupDepth; depth += kBlockLaneCount) {
-        const auto vectors = LoadTransposedWords(rows.Advance(token, depth));
-        FARPIPE_UNROLL
-        for (size_t i = 0; i < kBlockLaneCount; ++i) {
-          writer.StoreWords(vectors[i], token, depth + i, blocks[group].block);
-        }
-      }
-    }
+    ForEachTransposedVector(
+        head, square, token,
+        [&](Uint32Vector words, size_t group, size_t depth)
+            FARPIPE_KERNEL_LAMBDA { writer.StoreWords(words, token, depth, blocks[group].block); });
     writer.StoreOffsets(128, &blocks->offsets[token]);
   }
 }
@@ -94,21 +103,17 @@ HWY_INLINE void TransposeBytes(std::array<Uint32Vector, kWordBytes>& words) {
   }
 }
 
-// Packs one block of the head as a right factor of a product over tokens.
-inline void PackTokenBlock(const QuantizedHead& head, size_t square, size_t group, TokenKind kind,
-                           int left_zero_byte, RightBlock& right) {
-  const size_t word_stride = kind == TokenKind::kKeys ? kWordBytes : 1;
-  const size_t byte_stride = kind == TokenKind::kKeys ? 1 : kGroupDepth;
-  const MatrixView<const uint32_t> rows{head.GetBlock(square, group), kSquareSize, kGroupDepth};
+// Packs a right factor of a product over tokens. load_words(depth, i, lane) returns the words from
+// `lane` of the token that becomes byte i of word `depth`.
+template <typename LoadWords>
+HWY_INLINE void PackTokenWords(const LoadWords& load_words, int left_zero_byte, RightBlock& right) {
   for (size_t lane = 0; lane < kGroupDepth; lane += kLaneCount) {
     // std::array would construct them without the target's attributes.
     ColumnWriter writers[kWordBytes];
     for (size_t depth = 0; depth < kGroupDepth; ++depth) {
       std::array<Uint32Vector, kWordBytes> words;
       FARPIPE_UNROLL
-      for (size_t i = 0; i < kWordBytes; ++i) {
-        words[i] = hn::Load(kUint32Tag, &rows(depth * word_stride + i * byte_stride, lane));
-      }
+      for (size_t i = 0; i < kWordBytes; ++i) words[i] = load_words(depth, i, lane);
       TransposeBytes(words);
       FARPIPE_UNROLL
       for (size_t i = 0; i < kWordBytes; ++i) {
@@ -120,6 +125,19 @@ inline void PackTokenBlock(const QuantizedHead& head, size_t square, size_t grou
       writers[i].StoreOffsets(left_zero_byte, &right.offsets[i * kGroupDepth + lane]);
     }
   }
+}
+
+// The same for one block of the head.
+inline void PackTokenBlock(const QuantizedHead& head, size_t square, size_t group, TokenKind kind,
+                           int left_zero_byte, RightBlock& right) {
+  const size_t word_stride = kind == TokenKind::kKeys ? kWordBytes : 1;
+  const size_t byte_stride = kind == TokenKind::kKeys ? 1 : kGroupDepth;
+  const MatrixView<const uint32_t> rows{head.GetBlock(square, group), kSquareSize, kGroupDepth};
+  PackTokenWords(
+      [&](size_t depth, size_t i, size_t lane) FARPIPE_KERNEL_LAMBDA {
+        return hn::Load(kUint32Tag, &rows(depth * word_stride + i * byte_stride, lane));
+      },
+      left_zero_byte, right);
 }
 
 // Returns all blocks of keys or values: [group][square].
@@ -148,25 +166,37 @@ void MultiplyGroups(std::span<const ScaledBlock<Block>> left, const Matrix<Right
 inline constexpr size_t kRotatedRowCount = HWY_TARGET == HWY_AVX2 ? 1 : 4;
 using RowGroups = std::array<Group, kRotatedRowCount>;
 
+template <typename T>
+HWY_INLINE RowGroups LoadRowGroups(const T* source, size_t stride) {
+  RowGroups groups;
+  FARPIPE_UNROLL
+  for (size_t i = 0; i < kRotatedRowCount; ++i, source += stride) {
+    // Keeps GCC from computing each vector's address in advance, and spilling it.
+    asm("" : "+r"(source));
+    groups[i] = LoadGroup(source);
+  }
+  return groups;
+}
+
+// Copies what exists of a RowGroups at `first_row` and `column`.
+inline HWY_NOINLINE void PadRows(MatrixView<const Bf16> rows, size_t first_row, size_t column,
+                                 Bf16* padded) {
+  std::fill_n(padded, kRotatedRowCount * kGroupSize, Bf16{});
+  if (first_row >= rows.row_count) return;
+  CopyMatrix(rows.SliceRows(first_row, kRotatedRowCount).SliceColumns(column, kGroupSize),
+             {padded, kRotatedRowCount, kGroupSize});
+}
+
 // Rotates the group from `column` of the rows from `first_row`. Rows past the end are zero.
 HWY_INLINE RowGroups LoadRotatedRows(MatrixView<const Bf16> rows, size_t first_row, size_t column) {
   alignas(64) std::array<Bf16, kRotatedRowCount * kGroupSize> padded;
-  if (HWY_UNLIKELY(first_row + kRotatedRowCount > rows.row_count ||
-                   column + kGroupSize > rows.column_count)) {
-    padded = {};
-    if (first_row < rows.row_count) {
-      CopyMatrix(rows.SliceRows(first_row, kRotatedRowCount).SliceColumns(column, kGroupSize),
-                 {padded.data(), kRotatedRowCount, kGroupSize});
-    }
-    rows = {padded.data(), kRotatedRowCount, kGroupSize};
-    first_row = column = 0;
-  }
-  RowGroups groups;
+  const bool is_whole =
+      first_row + kRotatedRowCount <= rows.row_count && column + kGroupSize <= rows.column_count;
+  if (HWY_UNLIKELY(!is_whole)) PadRows(rows, first_row, column, padded.data());
+  RowGroups groups = LoadRowGroups(is_whole ? &rows(first_row, column) : padded.data(),
+                                   is_whole ? rows.stride : kGroupSize);
   FARPIPE_UNROLL
-  for (size_t i = 0; i < kRotatedRowCount; ++i) {
-    groups[i] = LoadGroup(&rows(first_row + i, column));
-    MultiplyGroup(groups[i]);
-  }
+  for (Group& group : groups) MultiplyGroup(group);
   TransformGroups(groups);
   return groups;
 }
@@ -176,24 +206,34 @@ HWY_INLINE RowGroups LoadRotatedRows(MatrixView<const Bf16> rows, size_t first_r
 template <typename T, typename GetScale>
 HWY_INLINE void RotateRowsBack(MatrixView<const float> rotated, size_t first_row,
                                const GetScale& get_scale, MatrixView<T> destination) {
-  for (size_t first = first_row / kRotatedRowCount * kRotatedRowCount;
-       first < destination.row_count; first += kRotatedRowCount) {
-    for (size_t column = 0; column < destination.column_count; column += kGroupSize) {
-      RowGroups groups;
-      FARPIPE_UNROLL
-      for (size_t i = 0; i < kRotatedRowCount; ++i)
-        groups[i] = LoadGroup(&rotated(first + i, column));
+  alignas(64) std::array<T, kRotatedRowCount * kGroupSize> padded;
+  for (size_t column = 0; column < destination.column_count; column += kGroupSize) {
+    for (size_t first = first_row / kRotatedRowCount * kRotatedRowCount;
+         first < destination.row_count; first += kRotatedRowCount) {
+      RowGroups groups = LoadRowGroups(&rotated(first, column), rotated.stride);
       TransformGroups(groups);
+      const bool is_whole = first >= first_row &&
+                            first + kRotatedRowCount <= destination.row_count &&
+                            column + kGroupSize <= destination.column_count;
+      T* target = is_whole ? &destination(first, column) : padded.data();
       FARPIPE_UNROLL
       for (size_t i = 0; i < kRotatedRowCount; ++i) {
-        const size_t row = first + i;
-        if (row < first_row || row >= destination.row_count) continue;
         MultiplyGroup(groups[i]);
-        const FloatVector scale = Broadcast(get_scale(row));
+        const FloatVector scale = Broadcast(get_scale(first + i));
         FARPIPE_UNROLL
         for (FloatVector& values : groups[i]) values *= scale;
-        StoreGroup(groups[i], &destination(row, column), destination.column_count - column);
+        asm("" : "+r"(target));  // As in LoadRowGroups.
+        StoreGroup(groups[i], target);
+        target += is_whole ? destination.stride : kGroupSize;
       }
+      if (HWY_LIKELY(is_whole)) continue;
+      const size_t skipped_count = std::max(first, first_row) - first;
+      const MatrixView<T> rows =
+          destination.SliceRows(first + skipped_count, kRotatedRowCount - skipped_count)
+              .SliceColumns(column, kGroupSize);
+      CopyMatrix<T>(
+          {&padded[skipped_count * kGroupSize], rows.row_count, rows.column_count, kGroupSize},
+          rows);
     }
   }
 }

@@ -38,13 +38,18 @@ void QuantizeHeadRows(MatrixView<const Bf16> rows, uint32_t* words, std::span<fl
   alignas(64) std::array<int32_t, kLaneCount * kLaneCount> maxima;
   alignas(64) std::array<float, kLaneCount> multipliers;
   for (size_t first = 0; first < scales.size(); first += kLaneCount) {
-    PrefetchRows(rows.SliceRows(std::min(first + kPrefetchRowCount, rows.row_count), kLaneCount));
     for (size_t column = 0; column < size; column += kGroupSize) {
       for (size_t row = 0; row < kLaneCount; row += kRotatedRowCount) {
         const RowGroups groups = LoadRotatedRows(rows, first + row, column);
         FARPIPE_UNROLL
         for (size_t i = 0; i < kRotatedRowCount; ++i) {
-          StoreGroup(groups[i], &rotated[(row + i) * size + column]);
+          // A prefetch cannot fault, so it may pass the end.
+          const char* const later_row =
+              reinterpret_cast<const char*>(rows.data) +
+              ((first + row + i + kPrefetchRowCount) * rows.stride + column) * sizeof(Bf16);
+          __builtin_prefetch(later_row, 0, 2);
+          __builtin_prefetch(later_row + kCacheLineBytes, 0, 2);
+          StoreGroup(groups[i], &rotated[column * kLaneCount + (row + i) * kGroupSize]);
           int32_t* const row_maxima = &maxima[(row + i) * kLaneCount];
           Int32Vector maximum = FindGroupMaximum<kRole>(groups[i]);
           if (column > 0) maximum = hn::Max(maximum, hn::Load(kInt32Tag, row_maxima));
@@ -57,9 +62,10 @@ void QuantizeHeadRows(MatrixView<const Bf16> rows, uint32_t* words, std::span<fl
     StoreFloats(quantization.multiplier, multipliers.data());
     uint32_t* const square = words + first / kGroupSize * size * kGroupDepth;
     for (size_t column = 0; column < size; column += kGroupSize) {
+#pragma GCC unroll 4
       for (size_t i = 0; i < kLaneCount; ++i) {
-        QuantizeGroup(&rotated[i * size + column], Broadcast(multipliers[i]), kLeftByteBias,
-                      square + (column + first % kGroupSize + i) * kGroupDepth);
+        QuantizeGroup(&rotated[column * kLaneCount + i * kGroupSize], Broadcast(multipliers[i]),
+                      kLeftByteBias, square + (column + first % kGroupSize + i) * kGroupDepth);
       }
     }
   }

@@ -31,6 +31,9 @@ class QuantizedHead {
   const uint32_t* GetBlock(size_t square, size_t group) const {
     return &words_[(square * group_count_ + group) * kBlockWordCount];
   }
+  const uint32_t* GetWords(size_t token, size_t group) const {
+    return GetBlock(token / kGroupSize, group) + token % kGroupSize * kGroupDepth;
+  }
   std::span<const float> scales() const { return scales_.span(); }
 
  private:
@@ -52,10 +55,16 @@ struct Int8AttentionInputs {
 
 // `output` has at most `inputs.accurate_query_count` rows.
 void RunInt8AttentionForward(const Int8AttentionInputs& inputs, MatrixView<Bf16> output,
-                             std::span<float> log_sums, size_t first_query);
+                             std::span<float> log_sums, size_t first_query,
+                             AttentionSampler* sampler);
 
 // `result` must come from RunInt8AttentionForward.
 void RunInt8AttentionBackward(const Int8AttentionInputs& inputs, const AttentionResult& result,
                               MatrixView<const Bf16> output_gradient, AttentionGradientSink sink);
+// The same with `result.sampler`.
+void RunSampledInt8AttentionBackward(const Int8AttentionInputs& inputs,
+                                     const AttentionResult& result,
+                                     MatrixView<const Bf16> output_gradient,
+                                     AttentionGradientSink sink);
 
 }  // namespace farpipe

@@ -45,8 +45,11 @@ using SumTile = std::array<SumRow, kTileRowCount>;
 // `index` is the row of a left factor or the column of a right factor.
 enum class BlockLayout { kRows, kStrips };
 
-template <BlockLayout kLayout>
+template <BlockLayout kLayout, bool kIsSignedLeft = false>
 struct alignas(64) WordBlock {
+  // As a left factor, it has the bytes of a right factor, and the other factor has unsigned ones.
+  static constexpr bool kSwapsSigns = kIsSignedLeft;
+
   static constexpr size_t GetOffset(size_t index, size_t depth = 0) {
     return kLayout == BlockLayout::kRows
                ? index * kGroupDepth + depth
@@ -62,6 +65,7 @@ struct alignas(64) WordBlock {
 };
 
 using RowBlock = WordBlock<BlockLayout::kRows>;
+using SignedRowBlock = WordBlock<BlockLayout::kRows, true>;
 using StripBlock = WordBlock<BlockLayout::kStrips>;
 
 // A left factor of unsigned bytes, with one scale per row.
@@ -117,7 +121,9 @@ HWY_INLINE void AccumulateWords(const uint32_t* left, const uint32_t* right, Sum
       const Uint32Vector word = hn::Set(kUint32Tag, left[Block::GetOffset(i, depth)]);
       FARPIPE_UNROLL
       for (size_t v = 0; v < kTileVectorCount; ++v) {
-        AddWordProducts(word, columns[depth * kTileVectorCount + v], sums[i][v]);
+        const Uint32Vector column = columns[depth * kTileVectorCount + v];
+        Block::kSwapsSigns ? AddWordProducts(column, word, sums[i][v])
+                           : AddWordProducts(word, column, sums[i][v]);
       }
     }
     finish_row(i, sums[i]);
@@ -153,17 +159,20 @@ HWY_INLINE void MultiplyTile(const Block& left, size_t row, const RightBlock& ri
 }
 
 // The factors of a product over features: one block of each per group.
+template <typename Block>
 struct FeatureProduct {
-  const RowBlock* left;
+  const Block* left;
   const RightBlock* right;
   size_t group_count;
 };
+template <typename Block>
+FeatureProduct(const Block*, const RightBlock*, size_t) -> FeatureProduct<Block>;
 
 // MultiplyTile over all groups.
-template <typename FinishRow, typename Interleave = decltype(kDoNothing)>
-HWY_INLINE void MultiplyFeatures(FeatureProduct product, size_t row, size_t column,
-                                 const FinishRow& finish_row, const Interleave& interleave = {}) {
-  SumTile sums = LoadTile(&product.right->offsets[column], 0);
+template <typename Block, typename FinishRow, typename Interleave = decltype(kDoNothing)>
+HWY_INLINE void MultiplyFeatures(FeatureProduct<Block> product, size_t row, size_t column,
+                                 SumTile sums, const FinishRow& finish_row,
+                                 const Interleave& interleave = {}) {
   for (size_t group = 1; group < product.group_count; ++group) {
     MultiplyTile(product.left[group], row, product.right[group], column, sums,
                  [&](size_t i, const SumRow& row_sums)

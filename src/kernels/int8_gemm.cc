@@ -12,6 +12,10 @@ namespace {
 
 // This many blocks of each left row stay in L2 while the panels of the right factor stream past.
 constexpr size_t kChunkBlockCount = 4;
+// In words. CPUs without AVX-512 have as little as 256 KiB of L2.
+constexpr size_t kShortSumChunkDepth = 256;
+// This many columns of a weight gradient stay in L2 while all chunks are added to them.
+constexpr size_t kColumnGroupSize = 512;
 
 size_t CountScalesPerPanel(size_t row_count, size_t block_size) {
   return DivideRoundingUp(row_count, block_size) * kPanelWidth;
@@ -21,33 +25,32 @@ size_t CountWordsPerPanel(size_t row_count, size_t block_size) {
   return ComputeInt8Depth(row_count) * kPanelWidth + 2 * CountScalesPerPanel(row_count, block_size);
 }
 
-// Rows of a left factor that one call of the microkernel takes.
-struct LeftRows {
-  LeftWords words;
-  const float* scales;
-  size_t scale_stride;
-};
-
 // `left` has one entry for each `row_stride` rows of `output`, whose first column is
 // `first_column` of the product. Calls prefetch_chunk(first, count) before each chunk, with the
-// rows of `right` in the next one, or in the first one after the last.
-void MultiplyBlock(std::span<const LeftRows> left, size_t row_stride, const Int8Panels& right,
-                   size_t first_column, MatrixView<float> output, OutputMode mode,
+// rows of `right` in the next one, or in the first one after the last. If `short_sum_rows` is
+// not null, it is a copy of `left`, which then has one entry.
+void MultiplyBlock(std::span<const LeftRows> left, size_t row_stride,
+                   const ShortSumRows* short_sum_rows, const Int8Panels& right, size_t first_column,
+                   MatrixView<float> output, OutputMode mode,
                    FunctionRef<void(size_t, size_t)> prefetch_chunk) {
   const size_t depth = ComputeInt8Depth(right.row_count());
   const size_t block_depth = right.block_size() / kWordBytes;
-  const size_t chunk_count = DivideRoundingUp(depth, kChunkBlockCount * block_depth);
+  const size_t chunk_count = DivideRoundingUp(
+      depth, short_sum_rows != nullptr ? kShortSumChunkDepth : kChunkBlockCount * block_depth);
   const size_t chunk_depth = RoundUp(DivideRoundingUp(depth, chunk_count), block_depth);
   for (size_t first = 0; first < depth; first += chunk_depth) {
     const size_t next_first = first + chunk_depth < depth ? first + chunk_depth : 0;
-    prefetch_chunk(next_first * kWordBytes, chunk_depth * kWordBytes);
+    if (short_sum_rows == nullptr)
+      prefetch_chunk(next_first * kWordBytes, chunk_depth * kWordBytes);
     for (size_t offset = 0; offset < output.column_count; offset += kPanelWidth) {
       const size_t column = first_column + offset;
-      const bool is_last = offset + kPanelWidth >= output.column_count &&
-                           (next_first > 0 || column + kPanelWidth >= right.column_count());
+      // After the last chunk of the last panel, the next call usually computes the next columns.
+      const bool is_last = offset + kPanelWidth >= output.column_count;
+      const bool is_repeated =
+          is_last && (next_first > 0 || column + kPanelWidth >= right.column_count());
       const uint32_t* const next_panel =
-          is_last ? right.GetWords(first_column) + next_first * kPanelWidth
-                  : right.GetWords(column + kPanelWidth) + first * kPanelWidth;
+          right.GetWords(is_repeated ? first_column : column + kPanelWidth) +
+          (is_last ? next_first : first) * kPanelWidth;
       for (size_t index = 0; index < left.size(); ++index) {
         const Int8PanelProduct product{
             left[index].words,
@@ -61,7 +64,9 @@ void MultiplyBlock(std::span<const LeftRows> left, size_t row_stride, const Int8
             output.SliceRows(index * row_stride, row_stride).SliceColumns(offset, kPanelWidth),
             mode == OutputMode::kAccumulate,
             next_panel};
-        MultiplyInt8Panel(product.SliceBlocks(first / block_depth, chunk_depth));
+        const Int8PanelProduct chunk = product.SliceBlocks(first / block_depth, chunk_depth);
+        short_sum_rows != nullptr ? short_sum_rows->MultiplyPanel(first / block_depth, chunk)
+                                  : MultiplyInt8Panel(chunk);
       }
     }
   }
@@ -107,8 +112,10 @@ Int8Panels::Int8Panels(size_t row_count, size_t column_count, size_t block_size,
 Int8Panels::Int8Panels(const Operand& source, ThreadPool& pool, const LeftQuantization& left)
     : Int8Panels(source.GetRowCount(), source.GetColumnCount(), kMaxInt8BlockSize,
                  FactorSide::kRight) {
-  balance_ = ComputeBalance(
-      left.shared_factors.empty() ? std::span(&source, 1) : std::span(left.shared_factors), pool);
+  const std::span<const Operand> factors =
+      left.shared_factors.empty() ? std::span(&source, 1) : std::span(left.shared_factors);
+  balance_ = left.is_balanced ? ComputeBalance(factors, pool)
+                              : std::vector<float>(RoundUp(row_count_, kGroupSize), 1);
   left_rounding_ = left.rounding;
   std::vector<float> inverses = balance_;
   for (float& value : inverses) value = 1 / value;
@@ -190,6 +197,15 @@ Int8Rows::Int8Rows(const Operand& rows, std::span<const float> gain, const Int8P
                  words_.view().SliceColumns(first / kWordBytes, kMaxInt8BlockSize / kWordBytes),
                  scales_.view().GetRow(first / kMaxInt8BlockSize), right.left_rounding());
   }
+  if (ShortSumRows::IsFaster(words_.row_count(), right.column_count())) {
+    const LeftRows left = ViewRows();
+    short_sum_rows_.emplace(std::span(&left, 1), words_.row_count(), words_.row_count(),
+                            words_.column_count(), kMaxInt8BlockSize / kWordBytes);
+  }
+}
+
+LeftRows Int8Rows::ViewRows() const {
+  return {LeftWords::ViewRows(words_.view()), scales_.span().data(), words_.row_count()};
 }
 
 bool Int8Rows::IsQuantizedFor(const Int8Panels& right) const {
@@ -201,9 +217,9 @@ void Int8Rows::Multiply(const Int8Panels& right, size_t first_column, MatrixView
                         OutputMode mode) const {
   FARPIPE_CHECK(output.row_count == words_.row_count());
   FARPIPE_CHECK(first_column + output.column_count <= right.column_count());
-  const LeftRows rows{LeftWords::ViewRows(words_.view()), scales_.span().data(), output.row_count};
-  MultiplyBlock({&rows, 1}, output.row_count, right, first_column, output, mode,
-                [](size_t /*first*/, size_t /*count*/) {});
+  const LeftRows rows = ViewRows();
+  MultiplyBlock({&rows, 1}, output.row_count, short_sum_rows_ ? &*short_sum_rows_ : nullptr, right,
+                first_column, output, mode, [](size_t /*first*/, size_t /*count*/) {});
 }
 
 void MultiplyInt8(const Operand& left, const Int8Panels& right, MatrixView<float> output,
@@ -228,13 +244,27 @@ void MultiplyTransposedRows(const Int8Panels& left, const Int8Panels& right, siz
     panels.push_back(
         {LeftWords::ViewTransposedPanel(left.GetWords(row)), left.GetScales(row), kPanelWidth});
   }
-  // Anything prefetched more than a chunk ahead would leave L2 before its use. The next call
-  // usually computes the following rows.
-  MultiplyBlock(panels, kPanelWidth, right, 0, output, OutputMode::kOverwrite,
-                [&](size_t first, size_t count) {
-                  left.Prefetch(first, count, first_row + (first == 0 ? output.row_count : 0),
-                                output.row_count);
-                });
+  std::optional<ShortSumRows> short_sum_rows;
+  if (output.row_count <= kMaxPanelProductRowCount &&
+      ShortSumRows::IsFaster(output.row_count, output.column_count)) {
+    short_sum_rows.emplace(panels, kPanelWidth, output.row_count,
+                           ComputeInt8Depth(left.row_count()), left.block_size() / kWordBytes);
+    panels.resize(1);
+  }
+  for (size_t column = 0; column < output.column_count; column += kColumnGroupSize) {
+    // Anything prefetched more than a chunk ahead would leave L2 before its use. The next call
+    // usually computes the following rows.
+    const auto prefetch_chunk = [&](size_t first, size_t count) {
+      if (first > 0 && column == 0) left.Prefetch(first, count, first_row, output.row_count);
+      if (first == 0 && column + kColumnGroupSize >= output.column_count) {
+        left.Prefetch(0, count, first_row + output.row_count, output.row_count);
+      }
+    };
+    MultiplyBlock(panels, short_sum_rows ? output.row_count : kPanelWidth,
+                  short_sum_rows ? &*short_sum_rows : nullptr, right, column,
+                  output.SliceColumns(column, kColumnGroupSize), OutputMode::kOverwrite,
+                  prefetch_chunk);
+  }
 }
 
 }  // namespace farpipe

@@ -2,10 +2,12 @@
 
 // Matrix products of int8 factors. kernels/int8_panel.h defines the quantization and the order.
 
+#include <optional>
 #include <vector>
 
 #include "kernels/gemm.h"
 #include "kernels/int8_panel.h"
+#include "kernels/int8_short_sums.h"
 
 namespace farpipe {
 
@@ -15,6 +17,7 @@ struct LeftQuantization {
   // left factors. Empty stands for this one alone.
   std::vector<Operand> shared_factors;
   RowRounding rounding = RowRounding::kNearest;
+  bool is_balanced = true;  // False if a left factor's columns are as large as the matching rows.
 };
 
 // A matrix in panels, with one scale per column and block of rows.
@@ -81,9 +84,12 @@ class Int8Rows {
                 OutputMode mode) const;
 
  private:
+  LeftRows ViewRows() const;
+
   const Int8Panels* right_;
   Matrix<uint32_t> words_;
   Matrix<float> scales_;  // [block, row]
+  std::optional<ShortSumRows> short_sum_rows_;
 };
 
 // output[m, n] = left[m, k] * right[k, n], for any positive k. `left` is not transposed.

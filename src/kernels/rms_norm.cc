@@ -13,21 +13,28 @@ namespace farpipe::HWY_NAMESPACE {
 void NormalizeRows(MatrixView<const float> input, float epsilon, MatrixView<Bf16> normalized,
                    std::span<float> inverse_rms) {
   const size_t size = input.column_count;
+  const auto scale_row = [&](size_t row) FARPIPE_KERNEL_LAMBDA {
+    const FloatVector scale = Broadcast(inverse_rms[row]);
+    const float* const source = input.GetRow(row);
+    Bf16* const destination = normalized.GetRow(row);
+    ForEachVector(size, [&](size_t i, size_t count) FARPIPE_KERNEL_LAMBDA {
+      StoreFloats(LoadFloats(source + i, count) * scale, destination + i, count);
+    });
+  };
   for (size_t row = 0; row < input.row_count; ++row) {
     LaneSum squares;
-    for (size_t i = 0; i < size; i += kLaneCount) {
-      const FloatVector values = LoadFloats(&input(row, i), size - i);
+    ForEachVector(size, [&](size_t i, size_t count) FARPIPE_KERNEL_LAMBDA {
+      const FloatVector values = LoadFloats(&input(row, i), count);
       squares.AddProduct(values, values);
-    }
+    });
     // 1 / infinity would turn a diverged row into zeros and hide the divergence.
     const float mean = squares.ComputeTotal() / static_cast<float>(size);
     inverse_rms[row] =
         std::isinf(mean) ? std::numeric_limits<float>::quiet_NaN() : 1 / std::sqrt(mean + epsilon);
-    const FloatVector scale = Broadcast(inverse_rms[row]);
-    for (size_t i = 0; i < size; i += kLaneCount) {
-      StoreFloats(LoadFloats(&input(row, i), size - i) * scale, &normalized(row, i), size - i);
-    }
+    // The previous row is scaled meanwhile, which hides the latency of the sum and of the root.
+    if (row > 0) scale_row(row - 1);
   }
+  if (input.row_count > 0) scale_row(input.row_count - 1);
 }
 
 Matrix<Bf16> ApplyGain(MatrixView<const Bf16> normalized, std::span<const float> gain) {

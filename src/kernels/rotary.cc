@@ -6,7 +6,6 @@
 
 #include "base/error.h"
 #include "kernels/math.h"
-#include "kernels/prefetch.h"
 
 #define HWY_TARGET_INCLUDE "kernels/rotary.cc"
 #include "kernels/simd.h"
@@ -20,23 +19,35 @@ void RotateRows(MatrixView<const float> table, MatrixView<const float> input, Ro
   const FloatVector cosine_scale = Broadcast(options.scale);
   const FloatVector sine_scale = Broadcast(options.inverse ? -options.scale : options.scale);
   size_t position = options.first_token % options.sequence_length;
-  for (size_t row = 0; row < input.row_count; ++row) {
+  // Between the ends of sequences, so that the loop over rows only advances pointers.
+  for (size_t first_row = 0; first_row < input.row_count; position = 0) {
+    const size_t row_count =
+        std::min(input.row_count - first_row, options.sequence_length - position);
     // The next call usually continues with as many rows.
-    if (const size_t next = position + input.row_count; next < table.row_count) {
-      PrefetchRows(table.SliceRows(next, 1));
+    const size_t prefetch_offset = position + row_count + input.row_count <= table.row_count
+                                       ? input.row_count * table.stride
+                                       : 0;
+    for (size_t column = 0; column < input.column_count; column += 2 * half) {
+      ForEachVector(half, [&](size_t i, size_t count) FARPIPE_KERNEL_LAMBDA {
+        const float* angles = &table(position, i);
+        const float* source = &input(first_row, column + i);
+        Bf16* destination = &output(first_row, column + i);
+        for (size_t row = 0; row < row_count; ++row) {
+          __builtin_prefetch(angles + prefetch_offset, 0, 2);
+          __builtin_prefetch(angles + prefetch_offset + half, 0, 2);
+          const FloatVector cosine = LoadFloats(angles, count) * cosine_scale;
+          const FloatVector sine = LoadFloats(angles + half, count) * sine_scale;
+          const FloatVector first = LoadFloats(source, count);
+          const FloatVector second = LoadFloats(source + half, count);
+          StoreFloats(hn::NegMulAdd(second, sine, first * cosine), destination, count);
+          StoreFloats(hn::MulAdd(first, sine, second * cosine), destination + half, count);
+          angles += table.stride;
+          source += input.stride;
+          destination += output.stride;
+        }
+      });
     }
-    for (size_t i = 0; i < half; i += kLaneCount) {
-      const size_t count = half - i;
-      const FloatVector cosine = LoadFloats(&table(position, i), count) * cosine_scale;
-      const FloatVector sine = LoadFloats(&table(position, half + i), count) * sine_scale;
-      for (size_t column = i; column < input.column_count; column += 2 * half) {
-        const FloatVector first = LoadFloats(&input(row, column), count);
-        const FloatVector second = LoadFloats(&input(row, column + half), count);
-        StoreFloats(hn::NegMulAdd(second, sine, first * cosine), &output(row, column), count);
-        StoreFloats(hn::MulAdd(first, sine, second * cosine), &output(row, column + half), count);
-      }
-    }
-    if (++position == options.sequence_length) position = 0;
+    first_row += row_count;
   }
 }
 

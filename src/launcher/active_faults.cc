@@ -20,7 +20,8 @@ void ActiveFaults::Remove(const Fault& fault) {
 
 bool ActiveFaults::IsDown(int start_count) const {
   return std::ranges::any_of(entries_, [&](const Entry& entry) {
-    return KillsTargets(entry.fault->action) && entry.fault->end &&
+    const FaultAction action = entry.fault->action;
+    return (KillsTargets(action) || action == FaultAction::kDrain) && entry.fault->end &&
            entry.start_count == start_count;
   });
 }

@@ -2,8 +2,8 @@
 
 #include <nlohmann/json.hpp>
 
+#include "config/stage_flops.h"
 #include "kernels/peak_flops.h"
-#include "protocol/scheduling/cluster_model.h"
 #include "trainer/optional_json.h"
 
 namespace farpipe {

@@ -2,7 +2,7 @@
 
 #include <vector>
 
-#include "launcher/file_descriptor.h"
+#include "base/file_descriptor.h"
 
 namespace farpipe {
 

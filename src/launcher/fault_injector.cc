@@ -128,6 +128,13 @@ FaultInjector::Action FaultInjector::ApplyToWorker(const Fault& fault, int worke
     case FaultAction::kKill:
       if (fault.end) worker.Stop();
       return start_member;
+    case FaultAction::kDrain:
+      worker.Drain(/*restarts=*/!fault.end);
+      return [&worker, start_member, start_count = worker.start_count()] {
+        // The notice has expired, as on a machine that is taken away.
+        if (worker.start_count() == start_count) worker.Stop();
+        start_member();
+      };
     case FaultAction::kRestart:
       worker.Stop();
       if (IsMember(worker_index)) worker.Start();

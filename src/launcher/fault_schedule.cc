@@ -17,25 +17,12 @@ struct ActionSyntax {
 };
 
 // In the order of FaultAction.
-constexpr std::array<ActionSyntax, 18> kActions = {{
-    {"kill", true},
-    {"restart", false},
-    {"pause", true},
-    {"resume", false},
-    {"set_speed", true},
-    {"add", false},
-    {"remove", false},
-    {"wipe_disk", true},
-    {"backup_disk", false},
-    {"restore_disk", true},
-    {"corrupt_disk", true},
-    {"truncate_disk", true},
-    {"fill_disk", true},
-    {"slow_disk", true},
-    {"hang_disk", true},
-    {"wrong_codec", false},
-    {"partition", true},
-    {"heal", false},
+constexpr std::array<ActionSyntax, 19> kActions = {{
+    {"kill", true},          {"drain", true},        {"restart", false},     {"pause", true},
+    {"resume", false},       {"set_speed", true},    {"add", false},         {"remove", false},
+    {"wipe_disk", true},     {"backup_disk", false}, {"restore_disk", true}, {"corrupt_disk", true},
+    {"truncate_disk", true}, {"fill_disk", true},    {"slow_disk", true},    {"hang_disk", true},
+    {"wrong_codec", false},  {"partition", true},    {"heal", false},
 }};
 
 std::vector<const toml::table*> GetTables(const toml::table& document, std::string_view key) {
@@ -166,7 +153,7 @@ bool KillsTargets(FaultAction action) {
          action != FaultAction::kSetSpeed && action != FaultAction::kAdd &&
          action != FaultAction::kBackupDisk && action != FaultAction::kFillDisk &&
          action != FaultAction::kSlowDisk && action != FaultAction::kHangDisk &&
-         action != FaultAction::kWrongCodec;
+         action != FaultAction::kWrongCodec && action != FaultAction::kDrain;
 }
 
 FaultSchedule ParseFaultSchedule(std::string_view text, const Config& config) {

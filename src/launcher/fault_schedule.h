@@ -13,6 +13,7 @@ namespace farpipe {
 
 enum class FaultAction : uint8_t {
   kKill,
+  kDrain,
   kRestart,
   kPause,
   kResume,

@@ -9,10 +9,12 @@
 #include "config/path_encoding.h"
 #include "fork/recovery_advice.h"
 #include "launcher/alert_printer.h"
+#include "launcher/launch_archive.h"
 #include "launcher/local_cluster.h"
 #include "launcher/trace_merge.h"
 #include "monitor/monitor.h"
 #include "stage/run_inputs.h"
+#include "stage/stage_engine.h"
 #include "store/pin_inventory.h"
 #include "store/retention_files.h"
 #include "store/store_reader.h"
@@ -53,7 +55,7 @@ void CheckClusterMemory(const Config& config) {
     size_t& min_bytes = bytes_by_stage[worker.stage];
     if (min_bytes == 0) {
       const StageEngine engine(definition, Digest(), get_stage(worker), /*dataset=*/nullptr);
-      min_bytes = EstimateWorkerMemory(engine, config.runtime, worker.threads).min_bytes;
+      min_bytes = ComputeStepMemoryBytes(ComputeMemorySizes(engine, worker.threads));
     }
     total_bytes += min_bytes;
   }
@@ -206,6 +208,7 @@ int LaunchRun(LaunchOptions options) {
     LogToStdout("{}", DescribeRun(options.config));
     report.WriteSummary(nlohmann::json::object());
     LogToStdout("The run is already finished, at step {}.", report.GetLastStep());
+    FinishArchive(output.config(), output.runs(), output.path(), /*uploads=*/true);
     return 0;
   }
   if (options.config.history.empty() &&
@@ -240,6 +243,7 @@ int LaunchRun(LaunchOptions options) {
   monitor.AnnounceEnd(output.IsRunFinished() ? "finished" : end_phase, cluster.failure());
   if (output.IsRunFinished()) {
     output.RecordRunsInWorkers();  // So that a later start changes no file.
+    FinishArchive(output.config(), output.runs(), output.path(), /*uploads=*/false);
     return 0;
   }
   if (cluster.failure_kind() == FailureKind::kDivergence) {

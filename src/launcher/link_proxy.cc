@@ -10,8 +10,8 @@
 #include <sstream>
 
 #include "base/descriptor_limit.h"
+#include "base/file_descriptor.h"
 #include "base/log_output.h"
-#include "launcher/file_descriptor.h"
 
 namespace farpipe {
 namespace {

@@ -74,6 +74,17 @@ void LocalCluster::KillWorkers() const {
   for (const LocalWorker& worker : workers_) worker.Kill();
 }
 
+// A paused worker could not read the signal.
+void LocalCluster::DrainWorkers() {
+  injector_.Stop();
+  for (LocalWorker& worker : workers_) {
+    worker.SetPaused(false);
+    worker.Drain(/*restarts=*/false);
+  }
+  exit_deadline_ = std::chrono::steady_clock::now() +
+                   std::chrono::milliseconds(options_.config.runtime.grace_period_ms);
+}
+
 void LocalCluster::RunWorkers() {
   WaitForSignal();
   injector_.StartWorkers(initial_step_);
@@ -167,6 +178,7 @@ void LocalCluster::OnExit(const LocalWorker& worker) {
     if (!exit_deadline_) exit_deadline_ = std::chrono::steady_clock::now() + kExitTimeout;
     return;
   }
+  if (interrupt_signal_ != 0) return;
   const std::string message =
       fmt::format("worker {}: {}", worker.config().name, worker.exit_description());
   // The run continues after a worker's failure as long as its stage has another.
@@ -188,9 +200,9 @@ void LocalCluster::OnExit(const LocalWorker& worker) {
 void LocalCluster::WaitForSignal() {
   signals_.async_wait([this](const asio::error_code& /*error*/, int signal_number) {
     if (signal_number != SIGCHLD) {
-      interrupt_signal_ = signal_number;
-      io_context_.stop();
-      return;
+      const bool is_first_signal = std::exchange(interrupt_signal_, signal_number) == 0;
+      if (!is_first_signal || signal_number != SIGTERM) return io_context_.stop();
+      DrainWorkers();
     }
     for (LocalWorker& worker : workers_) worker.PollExit();
     CheckForEnd();

@@ -46,6 +46,7 @@ class LocalCluster : private LocalWorker::Delegate {
 
   std::vector<std::string> ListJoinAddresses(int worker_index) const;
   void KillWorkers() const;
+  void DrainWorkers();
   void WaitForSignal();
   void PollPeriodically();
   void CheckForEnd();
@@ -63,7 +64,7 @@ class LocalCluster : private LocalWorker::Delegate {
   std::map<std::string, int> worker_index_by_name_;
   FaultInjector injector_;
   ClusterStatistics statistics_;
-  // Set when the first worker has ended: the others are killed if they run beyond it.
+  // Set after SIGTERM, or when the first worker has ended. Those that run beyond it are killed.
   std::optional<std::chrono::steady_clock::time_point> exit_deadline_;
   int interrupt_signal_ = 0;
   std::string failure_;

@@ -4,8 +4,8 @@
 #include <string>
 #include <vector>
 
+#include "base/file_descriptor.h"
 #include "launcher/fault_schedule.h"
-#include "launcher/file_descriptor.h"
 #include "launcher/proxy_process.h"
 
 namespace farpipe {

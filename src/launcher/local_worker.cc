@@ -52,14 +52,30 @@ struct LocalWorker::Process {
   CoreReservation cores;
   asio::posix::stream_descriptor report_pipe;
   std::optional<ChildProcess> child;
-  std::optional<SpeedLimiter> limiter;
+  // Not a thread, which would be suspended with the launcher, perhaps while the worker is stopped.
+  std::optional<ChildProcess> limiter;
+  std::string program_path;
+  double running_fraction = 1;
   Bytes unparsed_bytes;
   WorkerReport last_report;
   int report_count = 0;
   bool is_paused = false;
+  bool is_draining = false;
+  bool restarts = true;
 
   Process(asio::io_context& io_context, int core_count)
       : cores(core_count), report_pipe(io_context) {}
+
+  // 0 pauses the process, and 1 lifts the limit.
+  void SetRunningFraction(double fraction) {
+    if (std::exchange(running_fraction, fraction) == fraction) return;
+    limiter.reset();  // It sends no signal after this.
+    killpg(child->pid(), fraction > 0 ? SIGCONT : SIGSTOP);
+    if (fraction <= 0 || fraction >= 1) return;
+    limiter.emplace(
+        ProcessOptions{.arguments = {program_path, kLimitSpeedCommand, fmt::to_string(child->pid()),
+                                     fmt::to_string(fraction)}});
+  }
 };
 
 LocalWorker::LocalWorker(asio::io_context& io_context, Options options, Delegate& delegate)
@@ -98,12 +114,13 @@ void LocalWorker::Start() {
     process_options.environment.push_back(fmt::format("{}=1", kFaultScheduleVariable));
   }
   const pid_t pid = process->child.emplace(process_options).pid();
-  process->limiter.emplace(pid, config().speed);
+  process->program_path = process_options.arguments.front();
 
   is_pinned_ = !process_options.cores.empty();
   process_ = std::move(process);
   state_ = State::kRunning;
   ++start_count_;
+  ApplySpeed();
   if (is_disk_full_) SetDiskFull(true);
   WritePidFile(directory(), pid);
   WaitForReports();
@@ -111,6 +128,13 @@ void LocalWorker::Start() {
 
 void LocalWorker::Kill() const {
   if (process_) process_->child->Kill();
+}
+
+void LocalWorker::Drain(bool restarts) {
+  if (!process_) return restarts ? void() : Stop();
+  process_->restarts = restarts;
+  // A second signal would end the drain.
+  if (!std::exchange(process_->is_draining, true)) process_->child->Terminate();
 }
 
 void LocalWorker::Stop() {
@@ -152,8 +176,10 @@ void LocalWorker::PollExit() {
   ReadReports();
   // The first report only repeats the commits that were on the disk.
   const bool has_progressed = process_->report_count > 1;
+  const bool restarts = process_->restarts;
   process_.reset();
   HandleExit(*status, has_progressed);
+  if (!restarts && state_ == State::kRestarting) state_ = State::kDown;
   delegate_.OnExit(*this);
 }
 
@@ -216,13 +242,12 @@ void LocalWorker::SetSpeed(double speed) {
 }
 
 void LocalWorker::ApplySpeed() {
-  if (process_) process_->limiter->SetRunningFraction(process_->is_paused ? 0 : config().speed);
+  if (process_) process_->SetRunningFraction(process_->is_paused ? 0 : config().speed);
 }
 
 void LocalWorker::RunWhileStopped(const std::function<void()>& function) {
   if (process_) {
-    process_->limiter.reset();  // No SIGCONT is pending after this.
-    process_->limiter.emplace(process_->child->pid(), 0);
+    process_->SetRunningFraction(0);
     process_->child->WaitUntilStopped();
   }
   function();

@@ -8,10 +8,10 @@
 #include <string>
 #include <vector>
 
+#include "base/child_process.h"
 #include "base/failure.h"
+#include "base/file_descriptor.h"
 #include "config/config.h"
-#include "launcher/child_process.h"
-#include "launcher/file_descriptor.h"
 #include "worker/report.h"
 
 namespace farpipe {
@@ -58,6 +58,8 @@ class LocalWorker {
   void Start();
   // Sends SIGKILL. The exit is handled like any other.
   void Kill() const;
+  // Sends SIGTERM once. Unless it `restarts`, the worker stays down after its exit.
+  void Drain(bool restarts);
   // Kills and reaps the process, and cancels its restart.
   void Stop();
   // To be called after each SIGCHLD.

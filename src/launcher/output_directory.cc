@@ -4,11 +4,12 @@
 
 #include <thread>
 
+#include "base/file_descriptor.h"
 #include "base/log_output.h"
 #include "fork/fork_copy.h"
 #include "fork/run_selection.h"
 #include "launcher/commit_import.h"
-#include "launcher/file_descriptor.h"
+#include "launcher/launch_archive.h"
 #include "launcher/random_secret.h"
 #include "store/read_retry.h"
 #include "store/retention_files.h"
@@ -79,6 +80,7 @@ OutputDirectory::OutputDirectory(const fs::path& path, const Config& config,
   // The workers go first: an earlier release refuses them once they are migrated.
   RecordRunsInWorkers();
   RecordRunHistory(GetPosixFileSystem(), path_, runs_);
+  RestoreWorkers(config_, runs_, path_);
   report_.Open();
   try {
     ImportLastCommit(config_.cluster, path_, runs_);
@@ -89,13 +91,20 @@ OutputDirectory::OutputDirectory(const fs::path& path, const Config& config,
         error.what());
   }
   report_.Start();
+  report_.StartClock();
   CreateSecret(GetSecretPath());
   RecoverCommits();
 }
 
 void OutputDirectory::RecordRunsInWorkers() const {
   for (const fs::path& directory : ListWorkerDirectories()) {
-    const auto lock = WaitForLock(directory);
+    std::unique_ptr<DirectoryLock> lock;
+    try {
+      lock = WaitForLock(directory);
+    } catch (const DirectoryInUseError&) {
+      // A worker that was started by hand may outlive the run, and writes its own record.
+      continue;
+    }
     // A record would make a new worker's start count as a restart.
     if (config_.history.empty() && ListStateDirectories(GetPosixFileSystem(), directory).empty()) {
       continue;
@@ -124,13 +133,17 @@ bool OutputDirectory::FollowFork(const fs::path& worker_directory) {
   config_ = FollowHistory(config_, history);
   const std::vector<std::string>& data_overrides = config_.history.back().data_overrides;
   if (!data_overrides.empty()) {
-    ApplyOverrides(config_, data_overrides);
+    // The record may come from a peer, which must not set checkpoint.archive_command.
+    Config with_fork_data = config_;
+    ApplyOverrides(with_fork_data, data_overrides);
+    config_.data = with_fork_data.data;
     train_token_count_ = 0;  // Reading the new data would delay the workers' reports.
   }
   runs_ = history;
   report_ = RunReport(path_, config_, run_id_, train_token_count_);
   report_.Open();
   report_.Start();
+  report_.StartClock();
   RecoverCommits();
   return true;
 }

@@ -35,6 +35,7 @@ class OutputDirectory {
   bool IsRunFinished() const;
   Digest run_id() const { return run_id_; }
 
+  const RunHistory& runs() const { return runs_; }
   const Config& config() const { return config_; }
   RunReport& report() { return report_; }
   const std::filesystem::path& path() const { return path_; }

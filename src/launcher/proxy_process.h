@@ -4,8 +4,8 @@
 #include <optional>
 #include <vector>
 
-#include "launcher/child_process.h"
-#include "launcher/file_descriptor.h"
+#include "base/child_process.h"
+#include "base/file_descriptor.h"
 #include "launcher/network_topology.h"
 
 namespace farpipe {

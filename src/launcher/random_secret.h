@@ -7,7 +7,7 @@
 #include <array>
 #include <string>
 
-#include "launcher/file_descriptor.h"
+#include "base/file_descriptor.h"
 
 namespace farpipe {
 

@@ -1,1 +1,1 @@
-farpipe_add_library(model farpipe_kernels)
+farpipe_add_library(model farpipe_optimizer)

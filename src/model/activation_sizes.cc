@@ -1,9 +1,19 @@
+#include "kernels/attention_sampler.h"
+#include "kernels/cross_entropy.h"
 #include "kernels/factor.h"
+#include "model/output_head.h"
 #include "model/stage_model.h"
 #include "model/token_block.h"
 
 namespace farpipe {
 namespace {
+
+// Shorter sequences and documents need less.
+size_t ComputeSamplerSizes(const StageShape& shape, size_t token_count) {
+  if (!shape.is_backward_sampled) return 0;
+  return DivideRoundingUp(token_count, shape.sequence_length) * shape.head_count *
+         ComputeBlockSize(AttentionSampler::ComputeSizeBytes(shape.sequence_length));
+}
 
 // What one microbatch keeps for the gradient of `tensor`.
 ActivationSizes ComputeTensorSizes(const StageShape& shape, const TensorSpec& tensor,
@@ -30,7 +40,10 @@ ActivationSizes ComputeTensorSizes(const StageShape& shape, const TensorSpec& te
     case Module::kFeedForwardNorm:
     case Module::kFinalNorm: {
       ActivationSizes sizes = compute_norm_sizes(1);
-      sizes.after_input_gradient_bytes += compute_factor_size(inputs);
+      sizes.after_input_gradient_bytes +=
+          tensor.module == Module::kFinalNorm && HasSampledLogits(shape)
+              ? compute_size(inputs, sizeof(Bf16))
+              : compute_factor_size(inputs);
       return sizes;
     }
     case Module::kQueryNorm:
@@ -44,11 +57,18 @@ ActivationSizes ComputeTensorSizes(const StageShape& shape, const TensorSpec& te
     case Module::kUp:
       return {compute_size(outputs, sizeof(Bf16)), compute_factor_size(outputs)};
     case Module::kAttentionOutput:
-      return {compute_size(inputs, sizeof(Bf16)) + compute_size(shape.head_count, sizeof(float)),
+      return {compute_size(inputs, sizeof(Bf16)) + compute_size(shape.head_count, sizeof(float)) +
+                  ComputeSamplerSizes(shape, token_count),
               compute_factor_size(inputs) + compute_factor_size(outputs)};
     case Module::kDown:
       return {0, compute_factor_size(inputs) + compute_factor_size(outputs)};
     case Module::kHead:
+      if (HasSampledLogits(shape)) {
+        const size_t entry_count = token_count * kMaxSampledLogitCount;
+        return {SparseRows::ComputeSizeBytes(token_count, entry_count) +
+                    compute_size(inputs, sizeof(float)),
+                SparseRows::ComputeSizeBytes(outputs, entry_count)};
+      }
       return {compute_factor_size(outputs) + compute_size(inputs, sizeof(float)),
               compute_factor_size(outputs)};
   }

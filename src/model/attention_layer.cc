@@ -11,6 +11,7 @@
 #include "kernels/attention.h"
 #include "kernels/attention_decode.h"
 #include "kernels/convert.h"
+#include "model/folded_input.h"
 
 namespace farpipe {
 namespace {
@@ -44,6 +45,10 @@ struct Head {
   template <typename T>
   std::span<T> SliceStatistics(MatrixView<T> all) const {
     return all.GetRowSpan(index).subspan(segment.first_token, segment.token_count);
+  }
+
+  AttentionSampler* FindSampler(AttentionLayer::Activations& activations) const {
+    return activations.samplers.empty() ? nullptr : &activations.samplers[task_index];
   }
 
   AttentionInputs SliceInputs(const AttentionLayer::Activations& activations) const {
@@ -99,6 +104,7 @@ double AttentionLayer::Activations::MeasureScore() const {
 AttentionLayer::AttentionLayer(const StageShape& shape, const RotaryTable& rotary,
                                const StageParameters& parameters, size_t layer, ThreadPool& pool)
     : format_(shape.number_format),
+      layer_(layer),
       head_count_(shape.head_count),
       group_size_(shape.head_count / shape.key_value_head_count),
       head_size_(shape.head_size),
@@ -124,10 +130,19 @@ AttentionLayer::Activations AttentionLayer::AllocateActivations(size_t sequence_
 
 AttentionLayer::Activations AttentionLayer::RunForward(size_t sequence_length,
                                                        const std::vector<Segment>& segments,
-                                                       MatrixView<float> hidden,
+                                                       std::optional<RandomStream> sampling_stream,
+                                                       FoldedInput* fold, MatrixView<float> hidden,
                                                        ThreadPool& pool) const {
   Activations activations = AllocateActivations(sequence_length, hidden.row_count);
   activations.segments = segments;
+  activations.fold = fold;
+  for (const Segment& segment : segments) {
+    for (size_t head = 0; sampling_stream && head < head_count_; ++head) {
+      activations.samplers.emplace_back(
+          segment.token_count,
+          RandomStream{sampling_stream->GetBits(0), layer_, segment.first_token, head});
+    }
+  }
   RunTokens(0, hidden, activations, pool);
   return activations;
 }
@@ -144,6 +159,7 @@ void AttentionLayer::ExtendSequence(size_t first_token, MatrixView<float> hidden
 void AttentionLayer::RunTokens(size_t first_token, MatrixView<float> hidden,
                                Activations& activations, ThreadPool& pool) const {
   const size_t sequence_length = activations.sequence_length;
+  FoldedInput* const fold = activations.fold;
   ForEachTokenBlock(hidden.row_count, pool, [&](TokenBlock block) {
     const size_t token = first_token + block.GetFirstToken();
     const auto create_rotation = [&](float scale) {
@@ -151,17 +167,25 @@ void AttentionLayer::RunTokens(size_t first_token, MatrixView<float> hidden,
         rotary_->Rotate(source, {sequence_length, token, scale}, destination);
       };
     };
-    GainedRows input = norm_.RunForward(block, hidden, activations.norm);
-    const auto project_input = [&](const HeadProjection& projection,
+    GainedRows input = fold != nullptr
+                           ? fold->ExpandBlock(block, hidden, norm_, activations.norm, pool)
+                           : norm_.RunForward(block, hidden, activations.norm);
+    const auto project_input = [&](size_t index, const HeadProjection& projection,
                                    HeadProjection::Activations& kept, const auto& convert) {
-      kept.heads.SetRows(token, projection.RunForward(block, input, kept, pool), convert);
+      if (fold == nullptr) {
+        return kept.heads.SetRows(token, projection.RunForward(block, input, kept, pool), convert);
+      }
+      kept.heads.Prefetch(block);
+      Matrix<float> product = fold->ProjectBlock(index, block, input, activations.norm, pool);
+      kept.heads.SetRows(token, projection.FinishForward(block, std::move(product), kept), convert);
     };
-    project_input(query_, activations.query,
+    project_input(0, query_, activations.query,
                   create_rotation(score_scale_ * std::numbers::log2e_v<float>));
-    project_input(key_, activations.key, create_rotation(1));
+    project_input(1, key_, activations.key, create_rotation(1));
     Norm::PrefetchForward(block.GetNext(), hidden, activations.norm);
-    project_input(value_, activations.value, RoundHead);
+    project_input(2, value_, activations.value, RoundHead);
   });
+  if (fold != nullptr) fold->FinishForward();
   ForEachHead(activations, group_size_, pool, [&](const Head& head) {
     const AttentionInputs inputs = head.SliceInputs(activations);
     const MatrixView<Bf16> output = head.SliceOutput(activations.output.view(), head_size_);
@@ -170,7 +194,8 @@ void AttentionLayer::RunTokens(size_t first_token, MatrixView<float> hidden,
                          output.GetRowSpan(first_token));
     } else {
       RunAttentionForward(format_, inputs, output,
-                          head.SliceStatistics(activations.log_sums.view()), first_token);
+                          head.SliceStatistics(activations.log_sums.view()), first_token,
+                          head.FindSampler(activations));
     }
   });
   output_.AddOutput(activations.output.view().SliceRows(first_token, hidden.row_count), hidden,
@@ -181,7 +206,9 @@ void AttentionLayer::RunBackward(Activations activations, MatrixView<float> grad
                                  DeferredGradients& deferred, ThreadPool& pool) const {
   BackpropagateHeads(BackpropagateOutputProjection(activations, gradient, deferred, pool),
                      activations, pool);
-  BackpropagateInputProjections(activations, gradient, deferred, pool);
+  activations.fold != nullptr
+      ? BackpropagateFold(activations, gradient, deferred, pool)
+      : BackpropagateInputProjections(activations, gradient, deferred, pool);
 }
 
 HeadMatrix AttentionLayer::BackpropagateOutputProjection(const Activations& activations,
@@ -229,7 +256,8 @@ void AttentionLayer::BackpropagateHeads(const HeadMatrix& output_gradient, Activ
     };
     const AttentionInputs inputs = head.SliceInputs(activations);
     const AttentionResult result{head.SliceOutput(activations.output.view(), head_size_),
-                                 head.SliceStatistics(activations.log_sums.view())};
+                                 head.SliceStatistics(activations.log_sums.view()),
+                                 head.FindSampler(activations)};
     if (group_size_ == 1) {
       return RunAttentionBackward(format_, inputs, result, head.SliceQueries(output_gradient),
                                   store_gradient);
@@ -269,6 +297,16 @@ void AttentionLayer::BackpropagateInputProjections(const Activations& activation
                                      sum.view(), pool);
     norm_.RunBackward(block, sum.view(), activations.norm, norm, gradient);
   });
+}
+
+void AttentionLayer::BackpropagateFold(Activations& activations, MatrixView<float> gradient,
+                                       DeferredGradients& deferred, ThreadPool& pool) const {
+  query_.BackpropagateNorm(activations.query, deferred, pool);
+  key_.BackpropagateNorm(activations.key, deferred, pool);
+  activations.fold->RunBackward(
+      {&query_.linear(), &key_.linear(), &value_.linear()},
+      {&activations.query.heads, &activations.key.heads, &activations.value.heads},
+      activations.norm, gradient, deferred, pool);
 }
 
 }  // namespace farpipe

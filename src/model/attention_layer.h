@@ -1,13 +1,17 @@
 #pragma once
 
+#include <optional>
 #include <vector>
 
+#include "kernels/attention_sampler.h"
 #include "kernels/rotary.h"
 #include "model/head_projection.h"
 #include "model/norm.h"
 #include "model/segments.h"
 
 namespace farpipe {
+
+class FoldedInput;
 
 // hidden += o_proj(attention(rotary(q_proj(x)), rotary(k_proj(x)), v_proj(x))), x = norm(hidden)
 // Consecutive query heads may share one key and value head.
@@ -23,6 +27,9 @@ class AttentionLayer {
     HeadProjection::Activations value;
     Matrix<Bf16> output;     // [tokens, heads * head_size]
     Matrix<float> log_sums;  // [heads, tokens]
+    // [segments, heads], or empty for an exact backward pass.
+    std::vector<AttentionSampler> samplers;
+    FoldedInput* fold = nullptr;
 
     // See StageModel::MeasureAttentionScore.
     double MeasureScore() const;
@@ -32,7 +39,10 @@ class AttentionLayer {
   AttentionLayer(const StageShape& shape, const RotaryTable& rotary,
                  const StageParameters& parameters, size_t layer, ThreadPool& pool);
 
+  // With `sampling_stream`, RunBackward samples the scores. Unless `fold` is null, it supplies the
+  // input instead of `hidden`, and must outlive the activations.
   Activations RunForward(size_t sequence_length, const std::vector<Segment>& segments,
+                         std::optional<RandomStream> sampling_stream, FoldedInput* fold,
                          MatrixView<float> hidden, ThreadPool& pool) const;
   // For inference: RunForward of the tokens of one sequence from `first_token` on. `cache` holds
   // the earlier tokens, and has room for the new ones.
@@ -54,8 +64,11 @@ class AttentionLayer {
                           ThreadPool& pool) const;
   void BackpropagateInputProjections(const Activations& activations, MatrixView<float> gradient,
                                      DeferredGradients& deferred, ThreadPool& pool) const;
+  void BackpropagateFold(Activations& activations, MatrixView<float> gradient,
+                         DeferredGradients& deferred, ThreadPool& pool) const;
 
   NumberFormat format_;  // For the attention kernels.
+  size_t layer_;         // Within the stage.
   size_t head_count_;
   size_t group_size_;  // Query heads per key and value head.
   size_t head_size_;

@@ -24,6 +24,12 @@ void DeferredGradients::AddProduct(size_t tensor_index, const PackedFactor& outp
   }
 }
 
+void DeferredGradients::AddSparseProduct(size_t tensor_index, SparseRows left, Matrix<Bf16> input,
+                                         std::span<const float> gain) {
+  sparse_products_.push_back(
+      {tensor_index, std::move(left), std::move(input), {gain.begin(), gain.end()}});
+}
+
 void DeferredGradients::AddColumnSums(size_t tensor_index, const PackedFactor& output_gradient) {
   column_sums_.push_back({tensor_index, &output_gradient});
 }
@@ -35,6 +41,7 @@ MatrixView<float> DeferredGradients::AddPartialSums(size_t tensor_index, size_t 
 }
 
 void DeferredGradients::EmitGradients(GradientSink sink, ThreadPool& pool) const {
+  for (const SparseProduct& product : sparse_products_) EmitSparseProduct(product, sink, pool);
   const size_t vector_count = column_sums_.size() + partial_sums_.size();
   pool.ParallelFor(products_.size() + vector_count, [&](size_t index) {
     if (index < products_.size()) return EmitProductRows(products_[index], sink);
@@ -60,6 +67,21 @@ void DeferredGradients::EmitProductRows(const ProductRows& product, GradientSink
     for (float& value : rows.span()) value *= scale;
   }
   sink(product.tensor_index, product.first_row, rows.view());
+}
+
+void DeferredGradients::EmitSparseProduct(const SparseProduct& product, GradientSink sink,
+                                          ThreadPool& pool) {
+  const SparseRows& left = product.left;
+  pool.ParallelForRanges(left.GetRowCount(), kTaskRowCount, [&](size_t begin, size_t end) {
+    Matrix<float> sum(1, product.gain.size());
+    for (size_t row = begin; row < end; ++row) {
+      if (left.GetRow(row).empty()) continue;
+      CombineRows(left.GetRow(row), product.input.view(), sum.span(),
+                  left.GetRow(std::min(row + 1, end - 1)));
+      ScaleColumns(sum.span(), product.gain);
+      sink(product.tensor_index, row, sum.view());
+    }
+  });
 }
 
 void DeferredGradients::EmitTotal(const PartialSums& sums, GradientSink sink) {

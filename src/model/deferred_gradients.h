@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "kernels/factor.h"
+#include "kernels/sparse_rows.h"
 #include "model/gradient_sink.h"
 
 namespace farpipe {
@@ -24,6 +25,10 @@ class DeferredGradients {
   void AddProduct(size_t tensor_index, const PackedFactor& output_gradient,
                   const PackedFactor& input, float scale = 1);
 
+  // Declares that a tensor's gradient is left * input, with each column multiplied by its `gain`.
+  void AddSparseProduct(size_t tensor_index, SparseRows left, Matrix<Bf16> input,
+                        std::span<const float> gain);
+
   // Declares that a tensor's gradient is the sum of the rows of `output_gradient`.
   void AddColumnSums(size_t tensor_index, const PackedFactor& output_gradient);
 
@@ -42,6 +47,12 @@ class DeferredGradients {
     size_t first_row;
     size_t row_count;
   };
+  struct SparseProduct {
+    size_t tensor_index;
+    SparseRows left;
+    Matrix<Bf16> input;
+    std::vector<float> gain;
+  };
   struct ColumnSums {
     size_t tensor_index;
     const PackedFactor* output_gradient;
@@ -52,12 +63,14 @@ class DeferredGradients {
   };
 
   static void EmitProductRows(const ProductRows& product, GradientSink sink);
+  static void EmitSparseProduct(const SparseProduct& product, GradientSink sink, ThreadPool& pool);
   void EmitColumnSums(const ColumnSums& sums, GradientSink sink) const;
   static void EmitTotal(const PartialSums& sums, GradientSink sink);
 
   NumberFormat format_;
   std::deque<PackedFactor> factors_;
   std::vector<ProductRows> products_;
+  std::vector<SparseProduct> sparse_products_;
   std::vector<ColumnSums> column_sums_;
   std::vector<PartialSums> partial_sums_;
 };

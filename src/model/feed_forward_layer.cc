@@ -5,6 +5,7 @@
 
 #include "kernels/convert.h"
 #include "kernels/swiglu.h"
+#include "model/folded_output.h"
 
 namespace farpipe {
 namespace {
@@ -26,12 +27,14 @@ FeedForwardLayer::FeedForwardLayer(const StageShape& shape, const StageParameter
       up_(shape, parameters.GetModule(Module::kUp, layer), pool),
       down_(shape, parameters.GetModule(Module::kDown, layer), pool) {}
 
-FeedForwardLayer::Activations FeedForwardLayer::RunForward(MatrixView<float> hidden,
+FeedForwardLayer::Activations FeedForwardLayer::RunForward(FoldedOutput* fold,
+                                                           MatrixView<float> hidden,
                                                            ThreadPool& pool) const {
   const size_t token_count = hidden.row_count;
   Activations activations{{token_count, hidden.column_count},
                           {token_count, gate_.GetOutputSize()},
-                          {token_count, up_.GetOutputSize()}};
+                          {token_count, up_.GetOutputSize()},
+                          fold};
   ForEachTokenBlock(token_count, pool, [&](TokenBlock block) {
     GainedRows input = norm_.RunForward(block, hidden, activations.norm);
     const MatrixView<Bf16> gate = block.Slice(activations.gate.view());
@@ -50,8 +53,10 @@ FeedForwardLayer::Activations FeedForwardLayer::RunForward(MatrixView<float> hid
     block.Prefetch(activations.up.view());
     up_.EmitOutput(input, keep_up, pool);
     Norm::PrefetchForward(block.GetNext(), hidden, activations.norm);
-    down_.AddOutput(swiglu, block.Slice(hidden), pool);
+    fold != nullptr ? fold->ProjectBlock(block, swiglu.view(), hidden, pool)
+                    : down_.AddOutput(swiglu, block.Slice(hidden), pool);
   });
+  if (fold != nullptr) fold->FinishForward(down_, pool);
   return activations;
 }
 
@@ -62,7 +67,10 @@ void FeedForwardLayer::RunBackward(Activations activations, MatrixView<float> gr
   PackedFactor& gate_factor = gate_.DeferWeightGradient(norm.output, deferred);
   PackedFactor& up_factor = up_.DeferWeightGradient(norm.output, deferred);
   PackedFactor& swiglu_factor = deferred.AddInputFactor(token_count, gate_.GetOutputSize());
-  PackedFactor& down_factor = down_.DeferWeightGradient(swiglu_factor, deferred);
+  FoldedOutput* const fold = activations.fold;
+  PackedFactor& down_factor = fold != nullptr ? fold->DeferWeightGradient(swiglu_factor)
+                                              : down_.DeferWeightGradient(swiglu_factor, deferred);
+  const MatrixView<const float> down_gradient = fold != nullptr ? fold->code_gradient() : gradient;
   ForEachTokenBlock(token_count, pool, [&](TokenBlock block) {
     const size_t token = block.GetFirstToken();
     const MatrixView<Bf16> gate = block.Slice(activations.gate.view());
@@ -87,14 +95,17 @@ void FeedForwardLayer::RunBackward(Activations activations, MatrixView<float> gr
       up_factor.PackRows(token, swiglu.up_gradient, column);
       prefetch_panel(column + kPanelWidth);
     };
-    down_factor.PackRows(token, block.Slice(gradient));
+    down_factor.PackRows(token, block.Slice(down_gradient));
     prefetch_panel(0);
-    down_.EmitInputGradient(block.Slice(gradient), backpropagate_panel, pool);
+    fold != nullptr ? fold->EmitInputGradient(block, backpropagate_panel, pool)
+                    : down_.EmitInputGradient(block.Slice(gradient), backpropagate_panel, pool);
     Norm::PrefetchBackward(block, activations.norm, norm);
     Matrix<float> sum = gate_.ComputeInputGradient(gate_gradient, pool);
-    block.GetNext().Prefetch(gradient);
+    if (fold != nullptr) block.Prefetch(gradient);
+    block.GetNext().Prefetch(down_gradient);
     down_factor.PrefetchBlock(block.GetNext().GetFirstToken());
     up_.AddInputGradient(up_gradient, sum.view(), pool);
+    if (fold != nullptr) fold->ExpandGradient(block, gradient, pool);
     norm_.RunBackward(block, sum.view(), activations.norm, norm, gradient);
   });
 }

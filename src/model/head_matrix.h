@@ -49,6 +49,14 @@ class HeadMatrix {
     return rows;
   }
 
+  // The inverse of GatherBlock.
+  void ScatterBlock(TokenBlock block, const Matrix<Bf16>& rows) {
+    const size_t size = rows_.column_count();
+    for (size_t head = 0; head < head_count_; ++head) {
+      CopyShortRows(rows.view().SliceColumns(head * size, size), block.Slice(ViewHead(head)));
+    }
+  }
+
  private:
   size_t token_count_;
   size_t head_count_;

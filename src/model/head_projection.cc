@@ -27,6 +27,13 @@ Matrix<float> HeadProjection::RunForward(TokenBlock block, GainedRows& input,
   return output;
 }
 
+Matrix<float> HeadProjection::FinishForward(TokenBlock block, Matrix<float> product,
+                                            Activations& activations) const {
+  linear_.AddBias(product.view());
+  if (norm_ && activations.norm) norm_->RunForward(block, product, *activations.norm);
+  return product;
+}
+
 HeadProjection::Deferred HeadProjection::DeferWeightGradient(const PackedFactor& input,
                                                              DeferredGradients& deferred) const {
   return {linear_.DeferWeightGradient(input, deferred),
@@ -47,6 +54,20 @@ Matrix<Bf16> HeadProjection::ComputeLinearGradient(TokenBlock block, const Activ
   }
   deferred.output_gradient.PackRows(block.GetFirstToken(), gradient);
   return gradient;
+}
+
+void HeadProjection::BackpropagateNorm(Activations& activations, DeferredGradients& deferred,
+                                       ThreadPool& pool) const {
+  if (!norm_ || !activations.norm) return;
+  const HeadNorm& norm = *norm_;
+  const HeadNorm::Activations& kept = *activations.norm;
+  const size_t token_count = activations.heads.ViewHead(0).row_count;
+  const MatrixView<float> gain_gradients = norm.DeferWeightGradient(token_count, deferred);
+  ForEachTokenBlock(token_count, pool, [&](TokenBlock block) {
+    Matrix<Bf16> gradient = activations.heads.GatherBlock(block);
+    norm.RunBackward(block, gradient, kept, gain_gradients);
+    activations.heads.ScatterBlock(block, gradient);
+  });
 }
 
 }  // namespace farpipe

@@ -33,6 +33,9 @@ class HeadProjection {
   // `input` and the result hold only the block's rows.
   Matrix<float> RunForward(TokenBlock block, GainedRows& input, Activations& activations,
                            ThreadPool& pool) const;
+  // The same from the `product` of the input and the weight.
+  Matrix<float> FinishForward(TokenBlock block, Matrix<float> product,
+                              Activations& activations) const;
 
   // `input` is a factor in `deferred`.
   Deferred DeferWeightGradient(const PackedFactor& input, DeferredGradients& deferred) const;
@@ -42,6 +45,10 @@ class HeadProjection {
   // Returns the block's gradient of the output of linear().
   Matrix<Bf16> ComputeLinearGradient(TokenBlock block, const Activations& activations,
                                      const Deferred& deferred) const;
+  // Instead of the three above: turns `activations.heads` into the gradient of the output of
+  // linear(), and leaves that module's gradients to the caller.
+  void BackpropagateNorm(Activations& activations, DeferredGradients& deferred,
+                         ThreadPool& pool) const;
 
  private:
   Linear linear_;

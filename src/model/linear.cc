@@ -83,8 +83,13 @@ PackedFactor& Linear::DeferWeightGradient(const PackedFactor& input,
   PackedFactor& output_gradient =
       deferred.AddFactor(CreateOutputGradientFactor(input.GetRowCount()));
   deferred.AddProduct(tensor_index_, output_gradient, input);
-  if (!bias_.empty()) deferred.AddColumnSums(bias_tensor_index_, output_gradient);
+  DeferBiasGradient(output_gradient, deferred);
   return output_gradient;
+}
+
+void Linear::DeferBiasGradient(const PackedFactor& output_gradient,
+                               DeferredGradients& deferred) const {
+  if (HasBias()) deferred.AddColumnSums(bias_tensor_index_, output_gradient);
 }
 
 void Linear::AddBias(MatrixView<float> output, size_t first_column) const {

@@ -17,7 +17,9 @@ class Linear {
 
   size_t tensor_index() const { return tensor_index_; }
   size_t GetOutputSize() const { return forward_weight_.GetColumnCount(); }
+  bool HasBias() const { return !bias_.empty(); }
 
+  void AddBias(MatrixView<float> output, size_t first_column = 0) const;
   Matrix<float> ComputeOutput(GainedRows& input, ThreadPool& pool) const;
   void EmitOutput(GainedRows& input, PanelSink sink, ThreadPool& pool) const;
   void AddOutput(const Operand& input, MatrixView<float> sum, ThreadPool& pool) const;
@@ -32,10 +34,10 @@ class Linear {
   // Registers the weight's gradient, and returns its factor that the caller must fill with the
   // output gradient. `input` is a factor in `deferred`.
   PackedFactor& DeferWeightGradient(const PackedFactor& input, DeferredGradients& deferred) const;
+  // Registers only the bias's gradient, if there is one. `output_gradient` must outlive `deferred`.
+  void DeferBiasGradient(const PackedFactor& output_gradient, DeferredGradients& deferred) const;
 
  private:
-  void AddBias(MatrixView<float> output, size_t first_column = 0) const;
-
   NumberFormat format_;
   size_t tensor_index_;
   PackedFactor forward_weight_;

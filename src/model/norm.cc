@@ -31,17 +31,27 @@ void Norm::PrefetchBackward(TokenBlock block, const Activations& activations,
 
 Norm::Deferred Norm::DeferWeightGradient(size_t token_count, DeferredGradients& deferred) const {
   return {deferred.AddInputFactor(token_count, gain_.size()),
-          deferred.AddPartialSums(tensor_index_, token_count, gain_.size())};
+          DeferGainGradient(token_count, deferred)};
+}
+
+MatrixView<float> Norm::DeferGainGradient(size_t token_count, DeferredGradients& deferred) const {
+  return deferred.AddPartialSums(tensor_index_, token_count, gain_.size());
 }
 
 void Norm::RunBackward(TokenBlock block, MatrixView<const float> output_gradient,
                        const Activations& activations, const Deferred& deferred,
                        MatrixView<float> gradient) const {
-  const MatrixView<const Bf16> normalized = block.Slice(activations.normalized.view());
-  deferred.output.PackRows(block.GetFirstToken(), {normalized, gain_});
-  BackpropagateRmsNorm(output_gradient, normalized,
+  deferred.output.PackRows(block.GetFirstToken(),
+                           {block.Slice(activations.normalized.view()), gain_});
+  RunBackward(block, output_gradient, activations, deferred.gain_gradients, gradient);
+}
+
+void Norm::RunBackward(TokenBlock block, MatrixView<const float> output_gradient,
+                       const Activations& activations, MatrixView<float> gain_gradients,
+                       MatrixView<float> gradient) const {
+  BackpropagateRmsNorm(output_gradient, block.Slice(activations.normalized.view()),
                        activations.inverse_rms.span().subspan(block.GetFirstToken()), gain_,
-                       block.Slice(gradient), deferred.gain_gradients.GetRowSpan(block.index));
+                       block.Slice(gradient), gain_gradients.GetRowSpan(block.index));
 }
 
 }  // namespace farpipe

@@ -41,6 +41,13 @@ class Norm {
   void RunBackward(TokenBlock block, MatrixView<const float> output_gradient,
                    const Activations& activations, const Deferred& deferred,
                    MatrixView<float> gradient) const;
+  // The same two, if no weight gradient reads the output as a factor.
+  MatrixView<float> DeferGainGradient(size_t token_count, DeferredGradients& deferred) const;
+  void RunBackward(TokenBlock block, MatrixView<const float> output_gradient,
+                   const Activations& activations, MatrixView<float> gain_gradients,
+                   MatrixView<float> gradient) const;
+
+  std::span<const float> gain() const { return gain_; }
 
  private:
   size_t tensor_index_;

@@ -39,6 +39,8 @@ struct StageShape {
   bool has_head = false;  // The final norm, the output projection and the loss.
 
   NumberFormat number_format = NumberFormat::kBf16;
+  // The gradients of attention and of the logits are estimated with TokenBatch::sampling_stream.
+  bool is_backward_sampled = false;
   bool is_forward_only = false;  // Halves the packed weights of a model that has no backward pass.
 
   size_t GetQuerySize() const { return head_count * head_size; }

@@ -7,6 +7,7 @@
 #include "base/error.h"
 #include "model/attention_layer.h"
 #include "model/feed_forward_layer.h"
+#include "model/ignored_target.h"
 #include "model/output_head.h"
 
 namespace farpipe {
@@ -24,10 +25,11 @@ struct DecoderActivations {
   FeedForwardLayer::Activations feed_forward;
 };
 
-void CheckTokens(std::span<const uint32_t> tokens, size_t token_count, size_t vocab_size) {
+void CheckTokens(std::span<const uint32_t> tokens, size_t token_count, size_t vocab_size,
+                 bool are_targets) {
   FARPIPE_CHECK(tokens.size() == token_count);
   for (const uint32_t token : tokens) {
-    if (token >= vocab_size) {
+    if (token >= vocab_size && !(are_targets && token == kIgnoredTarget)) {
       throw Error("token ID {} is outside the vocabulary (model.vocab_size is {})", token,
                   vocab_size);
     }
@@ -75,7 +77,7 @@ struct StageModel::Weights {
 
   void LookUpEmbeddings(std::span<const uint32_t> tokens, MatrixView<float> hidden,
                         ThreadPool& pool) const {
-    CheckTokens(tokens, hidden.row_count, shape.vocab_size);
+    CheckTokens(tokens, hidden.row_count, shape.vocab_size, /*are_targets=*/false);
     pool.ParallelForRanges(tokens.size(), kTokenBlockSize, [&](size_t begin, size_t end) {
       for (size_t row = begin; row < end; ++row) {
         std::ranges::copy(embedding.view().GetRowSpan(tokens[row]), hidden.GetRow(row));
@@ -93,10 +95,15 @@ struct StageModel::Weights {
     const std::vector<Segment> segments =
         ListSegments(hidden.row_count, batch.sequence_length, batch.inputs,
                      shape.document_end_token, shape.document_start_token);
+    std::optional<RandomStream> sampling_stream;
+    if (shape.is_backward_sampled && kept != nullptr) sampling_stream = batch.sampling_stream;
     for (const DecoderLayer& layer : layers) {
+      FoldedInput* const input = &layer == &layers.front() ? batch.folded_input : nullptr;
+      FoldedOutput* const output = &layer == &layers.back() ? batch.folded_output : nullptr;
       DecoderActivations activations{
-          layer.attention.RunForward(batch.sequence_length, segments, hidden, pool),
-          layer.feed_forward.RunForward(hidden, pool)};
+          layer.attention.RunForward(batch.sequence_length, segments, sampling_stream, input,
+                                     hidden, pool),
+          layer.feed_forward.RunForward(output, hidden, pool)};
       if (kept != nullptr) kept->push_back(std::move(activations));
     }
   }
@@ -119,7 +126,8 @@ StageModel::~StageModel() = default;
 double StageModel::RunForward(const TokenBatch& batch, MatrixView<float> hidden,
                               ModelActivations* activations, ThreadPool& pool) const {
   const StageShape& shape = weights_->shape;
-  if (shape.has_head) CheckTokens(batch.targets, hidden.row_count, shape.vocab_size);
+  if (shape.has_head)
+    CheckTokens(batch.targets, hidden.row_count, shape.vocab_size, /*are_targets=*/true);
   ModelActivations::Contents* kept = nullptr;
   if (activations != nullptr) {
     activations->contents_ = std::make_unique<ModelActivations::Contents>();
@@ -129,8 +137,8 @@ double StageModel::RunForward(const TokenBatch& batch, MatrixView<float> hidden,
   }
   weights_->RunLayers(batch, hidden, kept != nullptr ? &kept->layers : nullptr, pool);
   if (!shape.has_head) return 0;
-  return weights_->head->RunForward(hidden, batch.targets, kept != nullptr ? &kept->head : nullptr,
-                                    pool);
+  return weights_->head->RunForward(hidden, batch.targets, batch.sampling_stream,
+                                    kept != nullptr ? &kept->head : nullptr, pool);
 }
 
 double StageModel::MeasureAttentionScore(const ModelActivations& activations) {
@@ -190,7 +198,7 @@ void StageModel::ExtendSequence(size_t first_token, std::span<const uint32_t> in
           layer.attention.AllocateActivations(shape.sequence_length, shape.sequence_length));
     }
     layer.attention.ExtendSequence(first_token, hidden, contents.caches[index], pool);
-    layer.feed_forward.RunForward(hidden, pool);
+    layer.feed_forward.RunForward(nullptr, hidden, pool);
   }
 }
 

@@ -4,6 +4,7 @@
 #include <memory>
 #include <span>
 
+#include "base/random.h"
 #include "kernels/matrix.h"
 #include "kernels/thread_pool.h"
 #include "model/gradient_sink.h"
@@ -11,11 +12,20 @@
 
 namespace farpipe {
 
+class FoldedInput;
+class FoldedOutput;
+
 // Whole sequences of equal length, concatenated. A token outside the vocabulary is an Error.
 struct TokenBatch {
   size_t sequence_length = 0;         // At most StageShape::sequence_length.
   std::span<const uint32_t> inputs;   // Read only with the embedding or document masks.
   std::span<const uint32_t> targets;  // Read only if the stage has the head.
+  // The random bits of a sampled backward pass, keyed by seed, step, microbatch and stage.
+  RandomStream sampling_stream{0};
+  // Unless null, these replace the stage's input and output, and emit the gradients of the tensors
+  // that they fold. They need a layer, and must outlive the ModelActivations.
+  FoldedInput* folded_input = nullptr;
+  FoldedOutput* folded_output = nullptr;
 };
 
 // What one microbatch keeps between its three passes. Move-only.

@@ -43,6 +43,23 @@ nlohmann::json DescribeLinks(const ClusterConfig& cluster) {
   return links;
 }
 
+// Throws Error with the reason unless the worker `own_name`, or every reachable one, has joined,
+// has its states, and is not about to leave. Other workers' faults do not count: a restart of this
+// one would not repair them.
+void CheckReadiness(const StatusDocument& status, const WorkerName& own_name) {
+  if (status.at("phase") == kStartingPhase || status.contains("has_ended")) {
+    throw Error("the phase is {}", status.at("phase").get<std::string>());
+  }
+  for (const StatusDocument& worker : status.at("workers")) {
+    const std::string name = worker.at("name");
+    const std::string state = worker.at("state");
+    if ((own_name.empty() || name == own_name) &&
+        (state == "catching_up" || state == kDrainingState || state == "excluded")) {
+      throw Error("the state of worker {} is {}", name, state);
+    }
+  }
+}
+
 }  // namespace
 
 Monitor::Monitor(const std::string& address) {
@@ -54,7 +71,7 @@ Monitor::Monitor(const std::string& address) {
 }
 
 void Monitor::Start(RunLocator locator, const std::filesystem::path& directory,
-                    const Config& config) {
+                    const Config& config, const WorkerName& own_name) {
   if (!server_) return;
   const auto get_status = [this, directory,
                            locator = std::make_shared<RunLocator>(std::move(locator))] {
@@ -78,6 +95,10 @@ void Monitor::Start(RunLocator locator, const std::filesystem::path& directory,
     RecordPageRequest(page_id, status.contains("has_ended"));
     return text;
   };
+  const auto check_readiness = [=](auto&&) {
+    CheckReadiness(get_status(), own_name);
+    return "ready\n";
+  };
   const auto serve_text = [](const char* text) { return [text](auto&&) { return text; }; };
   constexpr const char* kScriptType = "text/javascript; charset=utf-8";
   server_->Start({
@@ -91,6 +112,7 @@ void Monitor::Start(RunLocator locator, const std::filesystem::path& directory,
        {"application/json", [=](auto&&) { return FormatStatusJson(get_status()); }}},
       {"/history.json", {"application/json", [=](auto&&) { return read_history().dump(); }}},
       {"/page.json", {"application/json", format_page_data}},
+      {"/readyz", {"text/plain; charset=utf-8", check_readiness}},
       {"/metrics",
        {"text/plain; version=0.0.4",
         [=](auto&&) { return FormatPrometheusMetrics(get_status()); }}},

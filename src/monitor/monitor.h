@@ -14,16 +14,18 @@
 
 namespace farpipe {
 
-// Serves the status page, /status.json and Prometheus's /metrics. It is a client of the workers,
-// and asks them only while someone is asking it.
+// Serves the status page, /status.json, /readyz and Prometheus's /metrics. It is a client of the
+// workers, and asks them only while someone is asking it.
 class Monitor {
  public:
   // `address` is HOST:PORT, a port on loopback (0 for any), or "off". Listens, but starts no
   // thread. Throws Error.
   explicit Monitor(const std::string& address);
 
-  // The curves come from `directory`/commits.jsonl, and the links' rates from `config`.
-  void Start(RunLocator locator, const std::filesystem::path& directory, const Config& config);
+  // The curves come from `directory`/commits.jsonl, and the links' rates from `config`. /readyz is
+  // about the worker `own_name`, or about all if that is empty.
+  void Start(RunLocator locator, const std::filesystem::path& directory, const Config& config,
+             const WorkerName& own_name = "");
 
   // From now on the status has `phase`, `message` and the last commit on disk. Blocks until
   // every open page has fetched that, for a few seconds at most.

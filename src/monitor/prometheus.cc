@@ -61,6 +61,11 @@ void AddRunSamples(const Json& status, Exposition& output) {
            {"epochs", "Passes over the training data."}}) {
     output.AddSample(key, help, status.value(key, Json()));
   }
+  if (const Json archive = status.value("archive", Json());
+      !archive.is_null() && archive.at("is_listed")) {
+    output.AddSample("archived_step", "The newest complete step in the archive.",
+                     archive.at("newest_step"));
+  }
   for (const Json& alert : status.at("alerts")) {
     output.AddSample("alert", "1 for each alert of the status.", 1,
                      fmt::format(R"(kind="{}",subject="{}",severity="{}")", alert.value("kind", ""),

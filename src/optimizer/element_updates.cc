@@ -42,6 +42,15 @@ void RoundAndScaleRange(std::span<float> values, std::span<Bf16> rounded, float 
   }
 }
 
+void CombineRange(float source_scale, std::span<const float> source, float scale,
+                  std::span<float> values) {
+  for (size_t i = 0; i < values.size(); i += kLaneCount) {
+    StoreAt(hn::MulAdd(Broadcast(source_scale), LoadAt(source, i),
+                       Broadcast(scale) * LoadAt(values, i)),
+            values, i);
+  }
+}
+
 void ComputeNesterovDirection(std::span<float> values, const ArrayUpdate& moment,
                               float gradient_scale, float momentum) {
   for (size_t i = 0; i < values.size(); i += kLaneCount) {
@@ -101,6 +110,14 @@ void RoundAndScaleValues(std::span<float> values, std::span<Bf16> rounded, float
   pool.ParallelForRanges(values.size(), kElementRangeSize, [&](size_t begin, size_t end) {
     FARPIPE_DISPATCH(RoundAndScaleRange)
     (values.subspan(begin, end - begin), rounded.subspan(begin, end - begin), scale);
+  });
+}
+
+void CombineValues(float source_scale, std::span<const float> source, float scale,
+                   std::span<float> values, ThreadPool& pool) {
+  pool.ParallelForRanges(values.size(), kElementRangeSize, [&](size_t begin, size_t end) {
+    FARPIPE_DISPATCH(CombineRange)
+    (source_scale, source.subspan(begin, end - begin), scale, values.subspan(begin, end - begin));
   });
 }
 

@@ -38,6 +38,9 @@ void ScaleValues(std::span<float> values, float scale);
 // rounded = bf16(values), then values *= scale.
 void RoundAndScaleValues(std::span<float> values, std::span<Bf16> rounded, float scale,
                          ThreadPool& pool);
+// values = source_scale * source + scale * values.
+void CombineValues(float source_scale, std::span<const float> source, float scale,
+                   std::span<float> values, ThreadPool& pool);
 
 // With g = gradient_scale * values: m' = momentum * m + g, and values = g + momentum * m'.
 void ComputeNesterovDirection(std::span<float> values, const ArrayUpdate& moment,

@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "kernels/math.h"
+#include "optimizer/fast_newton_schulz.h"
 #include "optimizer/newton_schulz.h"
 
 namespace farpipe {
@@ -43,17 +44,30 @@ void UpdateWithAdamW(const OptimizerSettings& settings, const TensorUpdate& upda
   });
 }
 
-void UpdateWithMuon(const OptimizerSettings& settings, const TensorUpdate& update,
-                    ThreadPool& pool) {
+}  // namespace
+
+void ComputeMuonInput(const OptimizerSettings& settings, const TensorUpdate& update,
+                      ThreadPool& pool) {
   const size_t size = update.weights.before.size();
   pool.ParallelForRanges(size, kElementRangeSize, [&](size_t begin, size_t end) {
     ComputeNesterovDirection(
         GetGradientRange(update, begin, end), update.first_moment.GetRange(begin, end),
         static_cast<float>(update.gradient_scale), static_cast<float>(settings.momentum));
   });
+}
+
+void OrthogonalizeDirection(const OptimizerSettings& settings, MatrixView<float> direction,
+                            ThreadPool& pool) {
+  const auto orthogonalize =
+      settings.newton_schulz_version == 1 ? OrthogonalizeMatrix : OrthogonalizeMatrixFast;
+  orthogonalize({direction.data, direction.GetRow(direction.row_count)}, direction.row_count,
+                direction.column_count, pool);
+}
+
+void ApplyMuonDirection(const TensorUpdate& update, ThreadPool& pool) {
+  const size_t size = update.weights.before.size();
   const size_t row_count = update.gradient.row_count;
   const size_t column_count = update.gradient.column_count;
-  OrthogonalizeMatrix(GetGradientRange(update, 0, size), row_count, column_count, pool);
   // Gives the elements of every update the same RMS, 1 / sqrt(inputs).
   const double shape_scale =
       std::sqrt(std::max(1.0, static_cast<double>(row_count) / static_cast<double>(column_count)));
@@ -62,11 +76,11 @@ void UpdateWithMuon(const OptimizerSettings& settings, const TensorUpdate& updat
   });
 }
 
-}  // namespace
-
 void UpdateTensor(const OptimizerSettings& settings, const TensorUpdate& update, ThreadPool& pool) {
   if (update.rule == UpdateRule::kMuon) {
-    UpdateWithMuon(settings, update, pool);
+    ComputeMuonInput(settings, update, pool);
+    OrthogonalizeDirection(settings, update.gradient, pool);
+    ApplyMuonDirection(update, pool);
   } else {
     UpdateWithAdamW(settings, update, pool);
   }

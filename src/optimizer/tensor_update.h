@@ -29,4 +29,12 @@ struct TensorUpdate {
 
 void UpdateTensor(const OptimizerSettings& settings, const TensorUpdate& update, ThreadPool& pool);
 
+// The three phases of UpdateTensor with Muon. Each passes its result on in TensorUpdate::gradient.
+// The second depends on nothing else, so another machine can compute it.
+void ComputeMuonInput(const OptimizerSettings& settings, const TensorUpdate& update,
+                      ThreadPool& pool);
+void OrthogonalizeDirection(const OptimizerSettings& settings, MatrixView<float> direction,
+                            ThreadPool& pool);
+void ApplyMuonDirection(const TensorUpdate& update, ThreadPool& pool);
+
 }  // namespace farpipe

@@ -53,8 +53,9 @@ const StageCostModel::Components& StageCostModel::GetComponents(const RunDefinit
   sample.compression.defaults = settings;
   sample.compression.boundaries.clear();
   const std::vector<StageProfile> profiles =
-      hardware_.teraflops ? EstimateStageProfiles(sample, *hardware_.teraflops * 1e12)
-                          : MeasureStageProfiles(sample, hardware_.busy_core_count);
+      hardware_.teraflops
+          ? EstimateStageProfiles(sample, *hardware_.teraflops * 1e12)
+          : MeasureStageProfiles(sample, hardware_.busy_core_count, hardware_.worker_thread_count);
   // Sharing all but the codec's cost keeps noise out of the comparison of codecs.
   components = first_components_.value_or(Components{profiles[0], profiles[3], profiles[1]});
   components.boundary_side = {};

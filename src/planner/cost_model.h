@@ -3,9 +3,11 @@
 #include <map>
 #include <optional>
 #include <set>
+#include <utility>
 #include <vector>
 
 #include "base/digest.h"
+#include "planner/memory_model.h"
 #include "planner/stage_profile.h"
 
 namespace farpipe {
@@ -15,8 +17,11 @@ struct Hardware {
   // The sustained rate of one thread of speed 1. Empty measures this machine's cores instead.
   std::optional<double> teraflops;
   int busy_core_count = 1;             // While this machine's cores are measured.
+  int worker_thread_count = 1;         // That share each measured task.
   double lan_mbit_per_second = 10000;  // From each machine to the others of its site.
   double disk_megabytes_per_second = 1000;
+  size_t memory_mib = 0;      // Of each machine; 0 for no limit.
+  MemoryModel worker_memory;  // PredictRun derives it from `memory_mib`.
   // CPU time outside the tasks; see simulation::ProtocolCosts. journal/simulated-cpu-time.md has
   // the measurements.
   double network_cpu_ms_per_megabyte = 2.5;
@@ -37,7 +42,7 @@ std::vector<std::set<std::string>> ListSitesByStage(const Config& config);
 // per distinct codec, so its cost does not grow with the depth.
 class StageCostModel {
  public:
-  explicit StageCostModel(Hardware hardware) : hardware_(hardware) {}
+  explicit StageCostModel(Hardware hardware) : hardware_(std::move(hardware)) {}
 
   const Hardware& hardware() const { return hardware_; }
   // All calls must agree in everything but model.layers_per_stage and [compression].
@@ -54,7 +59,7 @@ class StageCostModel {
 
   const Components& GetComponents(const RunDefinition& definition, const BoundaryLayout& boundary);
 
-  const Hardware hardware_;
+  Hardware hardware_;
   std::map<Digest, Components> components_by_codec_;
   std::optional<Components> first_components_;
 };

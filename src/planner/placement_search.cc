@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "base/error.h"
+#include "protocol/membership/detours.h"
 
 namespace farpipe {
 namespace {
@@ -44,10 +45,24 @@ int CountSingleReplicaStages(const Config& config) {
   return static_cast<int>(std::ranges::count(CountReplicas(config), 1));
 }
 
-bool HasValidStages(const Config& config) {
+// Only the workers of `relay_site` may lack a stage.
+bool HasValidStages(const Config& config, const std::string& relay_site) {
   const std::vector<int> counts = CountReplicas(config);
   return std::count(counts.begin(), counts.end(), 0) == 0 &&
-         std::accumulate(counts.begin(), counts.end(), 0) == std::ssize(config.cluster.workers);
+         std::ranges::all_of(config.cluster.workers, [&](const WorkerConfig& worker) {
+           return (worker.stage >= 0 && worker.stage < std::ssize(counts)) ||
+                  (worker.stage == kNoHomeStage && worker.site == relay_site);
+         });
+}
+
+// Returns the site whose workers have no stage, or an empty name.
+std::string FindStagelessSite(const Config& config) {
+  std::map<std::string, bool> has_stage;
+  for (const WorkerConfig& worker : config.cluster.workers) {
+    has_stage[worker.site] |= worker.stage != kNoHomeStage;
+  }
+  const auto site = std::ranges::find(has_stage, false, &decltype(has_stage)::value_type::second);
+  return site != has_stage.end() ? site->first : "";
 }
 
 // Gives each stage with one replica a second one from any site: the fastest worker without a stage,
@@ -106,6 +121,8 @@ class PlacementSearch {
     } while (++order_count < kMaxSiteOrderCount &&
              std::next_permutation(order.begin(), order.end()));
     spent_budget_ = 0;
+    for (const auto& [site, speed] : site_speeds_) EvaluateRelaySite(site);
+    spent_budget_ = 0;
     while (ImproveLayers() || ImproveWorkers()) {
     }
     return best_;
@@ -115,7 +132,8 @@ class PlacementSearch {
   // Returns whether `candidate` is the new best. A second replica takes precedence over speed.
   bool EvaluateCandidate(const Config& candidate) {
     const int single_replica_count = CountSingleReplicaStages(candidate);
-    if (!HasValidStages(candidate) || single_replica_count > best_single_replica_count_)
+    if (!HasValidStages(candidate, FindStagelessSite(candidate)) ||
+        single_replica_count > best_single_replica_count_)
       return false;
     if (single_replica_count < best_single_replica_count_) {
       best_single_replica_count_ = single_replica_count;
@@ -153,6 +171,20 @@ class PlacementSearch {
     }
   }
 
+  // Two other sites compute, and the workers of `relay_site` relay a part of their messages.
+  void EvaluateRelaySite(const std::string& relay_site) {
+    relay_site_ = relay_site;
+    for (const LinkConfig& link : input_.cluster.links) {
+      if (!FindDetourPart(input_.cluster.links, ScaleThresholds().min_direct_mbit_per_second,
+                          link.sites[0], relay_site, link.sites[1])) {
+        continue;
+      }
+      EvaluateSiteOrder(link.sites, {});
+      EvaluateSiteOrder(std::vector(link.sites.rbegin(), link.sites.rend()), {});
+    }
+    relay_site_.clear();
+  }
+
   // Workers and layers are fitted to each other in turn.
   void EvaluateAssignment(const SiteAssignment& assignment,
                           Balance balance = Balance::kAcrossSites) {
@@ -161,6 +193,10 @@ class PlacementSearch {
     SplitLayers(candidate, std::vector<double>(stage_count_, 1));
     SplitLayers(candidate, AssignWorkers(candidate, assignment, balance));
     AssignWorkers(candidate, assignment, balance);
+    for (WorkerConfig worker : input_.cluster.workers) {
+      worker.stage = kNoHomeStage;
+      if (worker.site == relay_site_) candidate.cluster.workers.push_back(std::move(worker));
+    }
     RemoveUnusedLinks(candidate.cluster);
     EvaluateCandidate(candidate);
   }
@@ -197,6 +233,7 @@ class PlacementSearch {
                                     Balance balance) {
     const std::vector<StageProfile> profiles = cost_model_.GetStageProfiles(candidate.definition);
     std::vector<WorkerConfig> workers = input_.cluster.workers;
+    std::erase_if(workers, [&](const WorkerConfig& worker) { return worker.site == relay_site_; });
     std::stable_sort(workers.begin(), workers.end(), [](const auto& left, const auto& right) {
       return GetSpeed(left) > GetSpeed(right);
     });
@@ -277,6 +314,7 @@ class PlacementSearch {
   const int stage_count_;
   std::map<std::string, double> site_speeds_;
   std::map<std::string, int> site_worker_counts_;
+  std::string relay_site_;  // Of the candidates that are being built; may be empty.
   Config best_;
   int best_single_replica_count_ = std::numeric_limits<int>::max();
   double best_seconds_ = std::numeric_limits<double>::infinity();
@@ -334,8 +372,9 @@ void KeepFasterPlacement(const Config& input, StageCostModel& cost_model, Config
   // This lower bound saves a simulation.
   if (ComputeStepLimit(candidate, ListTaskCosts(profiles), {}).seconds > max_seconds) return;
   Prediction candidate_prediction = PredictRun(candidate, profiles, cost_model.hardware());
+  // A placement that is faster only because a site withdraws has given up those replicas.
   if (candidate_prediction.step_seconds > max_seconds ||
-      ListSingleReplicaStages(candidate_prediction).size() >
+      ListSingleReplicaStages(candidate_prediction, /*counts_withdrawn=*/false).size() >
           ListSingleReplicaStages(prediction).size()) {
     return;
   }

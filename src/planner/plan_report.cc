@@ -7,6 +7,8 @@
 
 #include "base/text_file.h"
 #include "config/loss_estimate.h"
+#include "config/method_description.h"
+#include "config/ratio_notice.h"
 
 namespace farpipe {
 namespace {
@@ -31,6 +33,7 @@ Json DescribeStages(const Config& config, const Prediction& prediction) {
   const RunDefinition& definition = config.definition;
   const std::vector<BoundaryLayout> boundaries =
       ResolveCompression(definition.compression, definition.GetPipelineShape()).boundaries;
+  const std::vector<int> single_replica_stages = ListSingleReplicaStages(prediction);
   Json stages = Json::array();
   for (int stage = 0; stage < definition.GetStageCount(); ++stage) {
     const StageProfile& profile = prediction.profiles[stage];
@@ -38,10 +41,10 @@ Json DescribeStages(const Config& config, const Prediction& prediction) {
                                    {"limit_seconds", prediction.limit.stage_seconds[stage]},
                                    {"state_bytes", profile.state_bytes}};
     for (const auto& [key, seconds] : ListTaskTimes(profile)) entry[key] = *seconds;
-    if (stage < std::ssize(boundaries)) {
-      entry["output_ratio"] =
-          std::min(boundaries[stage].forward.ratio, boundaries[stage].backward.ratio);
-    }
+    if (stage == std::ssize(boundaries)) break;
+    const bool is_audited = std::ranges::count(single_replica_stages, stage + 1) == 0;
+    entry["output_ratio"] = ComputeReachedRatio(definition, boundaries[stage],
+                                                is_audited ? Auditing::kOn : Auditing::kOff);
   }
   for (const WorkerConfig& worker : config.cluster.workers) {
     for (const int stage : prediction.hosted_stages.at(worker.name)) {
@@ -51,12 +54,23 @@ Json DescribeStages(const Config& config, const Prediction& prediction) {
   return stages;
 }
 
+std::vector<int> ListLaggingReplicaStages(const Prediction& prediction) {
+  std::vector<int> stages;
+  stages.reserve(prediction.withdrawn_replica_counts.size());
+  for (const auto& [stage, count] : prediction.withdrawn_replica_counts) stages.push_back(stage);
+  return stages;
+}
+
 Json DescribeSiteLosses(const Prediction& prediction) {
   Json losses = Json::object();
-  for (const SiteLoss& loss : prediction.site_losses) {
+  for (const PredictedSiteLoss& loss : prediction.site_losses) {
     Json& entry = losses[loss.site] = {{"lost_stages", loss.lost_stages}};
     if (loss.step_seconds) entry["step_seconds"] = *loss.step_seconds;
     if (loss.recovery_seconds) entry["recovery_seconds"] = *loss.recovery_seconds;
+    if (!loss.takeover_step_seconds) continue;
+    entry["takeover"] = {{"step_seconds", *loss.takeover_step_seconds},
+                         {"max_stage_count", loss.max_stage_count},
+                         {"needs_token_files", loss.lost_stages.front() == 0}};
   }
   return losses;
 }
@@ -66,9 +80,13 @@ std::string FormatMethod(const Json& plan) {
     return "  the step is too long to simulate, so its time is a formula's and probably too "
            "short\n";
   }
-  return fmt::format("  simulated with {} workers and {} microbatches\n",
-                     plan["simulated_workers"].get<int>(),
-                     plan["simulated_microbatches"].get<int>());
+  const size_t memory_mib = plan.value("memory_mib", size_t{0});
+  return fmt::format(
+      "  simulated with {} workers and {} microbatches\n"
+      "  memory: {}; audits, moves and evictions add {:.0f}% to the forward passes\n",
+      plan["simulated_workers"].get<int>(), plan["simulated_microbatches"].get<int>(),
+      memory_mib > 0 ? fmt::format("{} MiB per machine", memory_mib) : "unlimited",
+      100 * (plan["forward_pass_factor"].get<double>() - 1));
 }
 
 std::string FormatScheduling(const Json& plan) {
@@ -96,7 +114,7 @@ std::string FormatStages(const Json& stages) {
     text += fmt::format(
         "  {:5}  {:6}  {:8.2f}  {:9.1f}  {:>5}  {}\n", stage, entry["layers"].get<int>(),
         entry["limit_seconds"].get<double>(), entry["state_bytes"].get<double>() / 1e6,
-        entry.contains("output_ratio") ? fmt::format("{:.1f}", entry["output_ratio"].get<double>())
+        entry.contains("output_ratio") ? fmt::format("{:.2f}", entry["output_ratio"].get<double>())
                                        : "",
         fmt::join(groups, "; "));
   }
@@ -111,6 +129,15 @@ std::string FormatWorkerUse(const Json& plan) {
         "need {} machines\n",
         fmt::join(stages, ", "), 2 * plan["stages"].size());
   }
+  if (const std::vector<int> stages = plan["lagging_replica_stages"]; !stages.empty()) {
+    text += fmt::format(
+        "  the links cannot keep every replica of stage {} current, so a site becomes a standby\n",
+        fmt::join(stages, ", "));
+  }
+  if (const std::vector<std::string> names = plan["relay_workers"]; !names.empty()) {
+    text += fmt::format("  without a stage, so that their site relays for a slow link: {}\n",
+                        fmt::join(names, " "));
+  }
   if (const auto names = plan.value("unused_workers", std::vector<std::string>()); !names.empty()) {
     text += fmt::format("  unused, because they would not shorten the step: {}\n",
                         fmt::join(names, " "));
@@ -123,8 +150,17 @@ std::string FormatSiteLoss(const std::string& site, const Json& loss) {
     return fmt::format("  without {}: the run continues at {:.2f} s per step\n", site,
                        loss["step_seconds"].get<double>());
   }
+  if (const Json takeover = loss.value("takeover", Json()); !takeover.is_null()) {
+    return fmt::format(
+        "  without {}: the other sites take over stage {}, at {:.2f} s per step, if workers there "
+        "have the memory for {} stages{}\n",
+        site, fmt::join(loss["lost_stages"].get<std::vector<int>>(), ", "),
+        takeover["step_seconds"].get<double>(), takeover["max_stage_count"].get<int>(),
+        takeover["needs_token_files"] ? " and the token files" : "");
+  }
   return fmt::format(
-      "  without {}: the run stalls on stage {}; on empty machines it recovers within {:.1f} min\n",
+      "  without {}: the run stalls on stage {}, because runtime.rebalance_delay_ms is 0; on empty "
+      "machines it recovers within {:.1f} min\n",
       site, fmt::join(loss["lost_stages"].get<std::vector<int>>(), ", "),
       loss["recovery_seconds"].get<double>() / 60);
 }
@@ -145,6 +181,9 @@ Json DescribePlan(const Config& config, const Prediction& prediction) {
   return {{"step_seconds", prediction.step_seconds},
           {"simulated_workers", prediction.simulated_worker_count},
           {"simulated_microbatches", prediction.simulated_microbatch_count},
+          {"forward_pass_factor", prediction.forward_pass_factor},
+          {"method", IsSubspaceModel(config.definition) ? "subspace" : "standard_model"},
+          {"method_description", DescribeMethod(config.definition)},
           {"loss_gap_percent", loss_gap ? Json(*loss_gap) : Json()},
           {"tokens_per_second",
            static_cast<double>(config.definition.GetTokensPerStep()) / prediction.step_seconds},
@@ -159,6 +198,8 @@ Json DescribePlan(const Config& config, const Prediction& prediction) {
           {"snapshot_interval_steps", config.runtime.snapshot_every},
           {"mirror_interval_steps", prediction.mirror_interval_steps},
           {"microbatches_by_site", prediction.site_shares},
+          {"relay_workers", prediction.relay_workers},
+          {"lagging_replica_stages", ListLaggingReplicaStages(prediction)},
           {"site_losses", DescribeSiteLosses(prediction)}};
 }
 
@@ -183,6 +224,14 @@ std::vector<StageProfile> ReadStageProfiles(const std::filesystem::path& path,
   throw Error("{} is not the output of `farpipe plan --json`: {}", path.string(), error.what());
 }
 
+size_t ReadProfileMemoryMib(const std::filesystem::path& path) {
+  const Json plan = Json::parse(ReadTextFile(path), nullptr, /*allow_exceptions=*/false);
+  // ReadStageProfiles reports a malformed file.
+  return plan.contains("memory_mib") && plan["memory_mib"].is_number_unsigned()
+             ? plan["memory_mib"].get<size_t>()
+             : 0;
+}
+
 std::string FormatPlan(const Json& plan) {
   const auto get_number = [&](const char* key) { return plan[key].get<double>(); };
   const double days = get_number("days");
@@ -195,6 +244,7 @@ std::string FormatPlan(const Json& plan) {
       get_number("step_limit_seconds"));
   text += FormatMethod(plan) + FormatScheduling(plan) + FormatStages(plan["stages"]);
   text += FormatWorkerUse(plan);
+  text += fmt::format("  method: {}\n", plan["method_description"].get<std::string>());
   text += plan["loss_gap_percent"].is_null()
               ? "  loss: not measured for these compression settings\n"
               : fmt::format("  loss: about {:.1f}% above uncompressed training\n",

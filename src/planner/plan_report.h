@@ -17,4 +17,7 @@ std::string FormatPlan(const nlohmann::json& plan);
 std::vector<StageProfile> ReadStageProfiles(const std::filesystem::path& path,
                                             const RunDefinition& definition);
 
+// The memory of the machines of an earlier plan, or 0 if it had no limit.
+size_t ReadProfileMemoryMib(const std::filesystem::path& path);
+
 }  // namespace farpipe

@@ -4,6 +4,7 @@
 #include <cmath>
 #include <set>
 
+#include "base/log_output.h"
 #include "launcher/local_network.h"
 #include "planner/cluster_sample.h"
 #include "planner/step_simulation.h"
@@ -21,15 +22,28 @@ constexpr int kMaxSimulatedPassCount = 1536;
 // is too long to simulate. A sample gives only a factor for the step.
 void ApplySimulation(const Config& config, const Hardware& hardware, Prediction& prediction) {
   const Config sample = SampleCluster(config, kMaxSimulatedWorkerCount, kMaxSimulatedPassCount);
+  LogToStderr("simulating the run (workers: {}, microbatches: {})", sample.cluster.workers.size(),
+              sample.definition.training.microbatches);
   const std::optional<SimulatedStep> step = SimulateStep(sample, prediction.profiles, hardware);
   if (!step) return;
   prediction.simulated_worker_count = static_cast<int>(sample.cluster.workers.size());
   prediction.simulated_microbatch_count = sample.definition.training.microbatches;
+  prediction.forward_pass_factor = step->forward_count / prediction.simulated_microbatch_count /
+                                   config.definition.GetStageCount();
   prediction.step_seconds *=
       step->seconds / EstimateStep(sample, prediction.profiles, hardware).seconds;
   if (sample.cluster.workers.size() == config.cluster.workers.size() &&
       sample.definition.training.microbatches == config.definition.training.microbatches) {
     prediction.link_bytes = step->link_bytes;
+  }
+  for (const WorkerConfig& worker : config.cluster.workers) {
+    if (!prediction.hosted_stages.contains(worker.name)) continue;
+    for (const int stage : prediction.hosted_stages.at(worker.name)) {
+      const auto sites = step->updating_sites.find(Stage(stage));
+      if (sites == step->updating_sites.end() || !sites->second.contains(worker.site)) {
+        ++prediction.withdrawn_replica_counts[stage];
+      }
+    }
   }
 }
 
@@ -54,11 +68,33 @@ std::map<SitePair, double> CountMirrorBytes(const Config& config,
   return bytes;
 }
 
+// A site that exchanges nothing with a stage's largest site has withdrawn its replicas of the
+// stage, and gets the mirrors instead.
+void AddWithdrawnSiteMirrors(const Config& config, const Prediction& prediction,
+                             std::map<SitePair, double>& mirror_bytes) {
+  const std::vector<std::set<std::string>> sites = ListSitesByStage(config);
+  for (int stage = 0; stage < std::ssize(sites); ++stage) {
+    if (sites[stage].size() < 2) continue;
+    const std::string source = std::ranges::max(sites[stage], {}, [&](const std::string& site) {
+      return std::ranges::count_if(config.cluster.workers, [&](const WorkerConfig& worker) {
+        return worker.stage == stage && worker.site == site;
+      });
+    });
+    const auto is_withdrawn = [&](const std::string& site) {
+      return site != source && !prediction.link_bytes.contains({source, site});
+    };
+    const auto target = std::ranges::find_if(sites[stage], is_withdrawn);
+    if (std::ranges::count_if(sites[stage], is_withdrawn) + 1 < std::ssize(sites[stage])) continue;
+    mirror_bytes[{source, *target}] += prediction.profiles[stage].state_bytes;
+  }
+}
+
 // Mirrors take the idle time of a link, or up to half of a contended one, which lengthens the step.
 // If that is not enough for every snapshot, all stages mirror the same fewer ones.
 void AddMirrors(const Config& config, Prediction& prediction) {
   const std::map<SitePair, LinkProperties> links = GetLinkProperties(config.cluster.links);
-  const std::map<SitePair, double> mirror_bytes = CountMirrorBytes(config, prediction.profiles);
+  std::map<SitePair, double> mirror_bytes = CountMirrorBytes(config, prediction.profiles);
+  AddWithdrawnSiteMirrors(config, prediction, mirror_bytes);
   for (const auto& [sites, bytes] : mirror_bytes) {
     if (!links.contains(sites)) continue;
     const double rate = links.at(sites).bytes_per_second;
@@ -82,17 +118,25 @@ void AddMirrors(const Config& config, Prediction& prediction) {
   }
 }
 
-SiteLoss PredictSiteLoss(Config config, const std::string& site, const Prediction& prediction,
-                         const Hardware& hardware, double step_factor) {
+double SumSpeeds(const std::vector<WorkerConfig>& workers) {
+  double speed = 0;
+  for (const WorkerConfig& worker : workers) speed += worker.speed * worker.threads;
+  return speed;
+}
+
+PredictedSiteLoss PredictSiteLoss(Config config, const std::string& site,
+                                  const Prediction& prediction, const Hardware& hardware,
+                                  double step_factor) {
   const std::map<SitePair, double> mirror_bytes = CountMirrorBytes(config, prediction.profiles);
   const std::map<SitePair, LinkProperties> links = GetLinkProperties(config.cluster.links);
+  const double total_speed = SumSpeeds(config.cluster.workers);
   std::erase_if(config.cluster.workers, [&](const auto& worker) { return worker.site == site; });
   RemoveUnusedLinks(config.cluster);
   const std::vector<WorkerConfig>& workers = config.cluster.workers;
   const bool has_unassigned_worker =
       std::any_of(workers.begin(), workers.end(),
                   [](const auto& worker) { return worker.stage == kNoHomeStage; });
-  SiteLoss loss{site};
+  PredictedSiteLoss loss{site};
   const std::vector<std::set<std::string>> sites = ListSitesByStage(config);
   for (int stage = 0; stage < std::ssize(sites); ++stage) {
     if (sites[stage].empty() && !has_unassigned_worker) loss.lost_stages.push_back(stage);
@@ -100,6 +144,10 @@ SiteLoss PredictSiteLoss(Config config, const std::string& site, const Predictio
   if (loss.lost_stages.empty()) {
     loss.step_seconds = step_factor * EstimateStep(config, prediction.profiles, hardware).seconds;
     return loss;
+  }
+  if (config.runtime.rebalance_delay_ms > 0) {
+    loss.takeover_step_seconds = prediction.step_seconds * total_speed / SumSpeeds(workers);
+    loss.max_stage_count = 2 + static_cast<int>((loss.lost_stages.size() - 1) / workers.size());
   }
   double fetch_seconds = 0;
   for (const auto& [link_sites, bytes] : mirror_bytes) {
@@ -133,14 +181,20 @@ void RemoveUnusedLinks(ClusterConfig& cluster) {
 }
 
 Prediction PredictRun(const Config& config, std::vector<StageProfile> profiles,
-                      const Hardware& hardware) {
+                      const Hardware& machines) {
+  Hardware hardware = machines;
+  if (hardware.memory_mib > 0)
+    hardware.worker_memory = ModelMemory(config, hardware.memory_mib << 20);
   Prediction prediction{.profiles = std::move(profiles)};
   const StepEstimate step = EstimateStep(config, prediction.profiles, hardware);
   prediction.link_bytes = step.link_bytes;
   prediction.disk_bytes = step.disk_bytes;
   prediction.step_seconds = step.seconds;
+  prediction.hosted_stages = step.hosted_stages;
+  prediction.relay_workers = step.relay_workers;
   ApplySimulation(config, hardware, prediction);
-  const double step_factor = prediction.step_seconds / step.seconds;
+  // A simulation beats the formula by withdrawing a site, which gains nothing once a site is lost.
+  const double step_factor = std::max(prediction.step_seconds / step.seconds, 1.0);
   const std::vector<StageCost> costs = ListTaskCosts(prediction.profiles);
   // Mirrors can be left out, so they are not part of the limit.
   prediction.limit = ComputeStepLimit(config, costs, prediction.link_bytes);
@@ -156,21 +210,23 @@ Prediction PredictRun(const Config& config, std::vector<StageProfile> profiles,
   prediction.total_seconds =
       prediction.step_seconds * CountEquivalentSteps(config.definition.training);
   prediction.site_shares = step.site_shares;
-  prediction.hosted_stages = step.hosted_stages;
   std::set<std::string> sites;
   for (const WorkerConfig& worker : config.cluster.workers) sites.insert(worker.site);
   if (sites.size() == 1) return prediction;
   for (const std::string& site : sites) {
     prediction.site_losses.push_back(
-        PredictSiteLoss(config, site, prediction, hardware, step_factor));
+        PredictSiteLoss(config, site, prediction, machines, step_factor));
   }
   return prediction;
 }
 
-std::vector<int> ListSingleReplicaStages(const Prediction& prediction) {
+std::vector<int> ListSingleReplicaStages(const Prediction& prediction, bool counts_withdrawn) {
   std::map<int, int> replica_counts;
   for (const auto& [name, stages] : prediction.hosted_stages) {
     for (const int stage : stages) ++replica_counts[stage];
+  }
+  for (const auto& [stage, count] : prediction.withdrawn_replica_counts) {
+    if (!counts_withdrawn) replica_counts[stage] -= count;
   }
   std::vector<int> stages;
   for (const auto& [stage, replica_count] : replica_counts) {

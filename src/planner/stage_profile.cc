@@ -6,11 +6,13 @@
 
 #include "base/cpu_count.h"
 #include "base/cpu_time.h"
+#include "base/log_output.h"
 #include "base/median.h"
 #include "base/memory_size.h"
 #include "base/random.h"
+#include "config/stage_flops.h"
 #include "kernels/thread_pool.h"
-#include "protocol/scheduling/cluster_model.h"
+#include "optimizer/fast_newton_schulz.h"
 #include "stage/run_inputs.h"
 #include "stage/stage_context.h"
 #include "stage/stage_engine.h"
@@ -19,10 +21,11 @@
 namespace farpipe {
 namespace {
 
-double MeasureCpuSeconds(FunctionRef<void()> function) {
-  const double start_seconds = GetThreadCpuSeconds();
+// Includes the CPU time of the other threads of `pool`.
+double MeasureCpuSeconds(const ThreadPool& pool, FunctionRef<void()> function) {
+  const double start_seconds = GetThreadCpuSeconds() + pool.GetBorrowedCpuSeconds();
   function();
-  return GetThreadCpuSeconds() - start_seconds;
+  return GetThreadCpuSeconds() + pool.GetBorrowedCpuSeconds() - start_seconds;
 }
 
 StageProfile GetSizes(const StageEngine& engine) {
@@ -48,7 +51,7 @@ void MeasureMicrobatch(std::vector<MeasuredStage>& stages, Step step, Microbatch
   std::vector<std::shared_ptr<Activations>> activations;
   SharedBytes message;
   for (MeasuredStage& stage : stages) {
-    stage.forward_seconds.push_back(MeasureCpuSeconds([&] {
+    stage.forward_seconds.push_back(MeasureCpuSeconds(pool, [&] {
       const ForwardResult result = stage.engine.RunForward(stage.state, step, microbatch,
                                                            {stage.input_codec, message}, pool);
       activations.push_back(result.activations);
@@ -57,10 +60,10 @@ void MeasureMicrobatch(std::vector<MeasuredStage>& stages, Step step, Microbatch
   }
   for (auto stage = stages.rbegin(); stage != stages.rend(); ++stage, activations.pop_back()) {
     stage->backward_seconds.push_back(MeasureCpuSeconds(
-        [&] { message = stage->engine.RunBackward(*activations.back(), message, pool); }));
+        pool, [&] { message = stage->engine.RunBackward(*activations.back(), message, pool); }));
     GradientSum* sum = stage->sums.at(microbatch.value() % 2).get();
     stage->weight_gradient_seconds.push_back(MeasureCpuSeconds(
-        [&] { stage->engine.RunWeightGradient(*activations.back(), sum, 1, pool); }));
+        pool, [&] { stage->engine.RunWeightGradient(*activations.back(), sum, 1, pool); }));
   }
 }
 
@@ -70,17 +73,17 @@ StageProfile MeasureUpdate(MeasuredStage& stage, Step step, const SharedBytes& f
   StageProfile profile = GetSizes(engine);
   std::array<SharedBytes, 2> sums;
   profile.compact_seconds =
-      MeasureCpuSeconds([&] { sums[0] = engine.EncodeSum(*stage.sums[0], true, pool); });
+      MeasureCpuSeconds(pool, [&] { sums[0] = engine.EncodeSum(*stage.sums[0], true, pool); });
   sums[0] = engine.EncodeSum(*stage.sums[0], false, pool);
   profile.encode_seconds =
-      MeasureCpuSeconds([&] { sums[1] = engine.EncodeSum(*stage.sums[1], false, pool); });
+      MeasureCpuSeconds(pool, [&] { sums[1] = engine.EncodeSum(*stage.sums[1], false, pool); });
   SharedBytes total;
   const double merge_seconds =
-      MeasureCpuSeconds([&] { total = engine.MergeSums(step, sums, false, pool); });
+      MeasureCpuSeconds(pool, [&] { total = engine.MergeSums(step, sums, false, pool); });
   profile.merge_seconds = std::max(merge_seconds - profile.encode_seconds, 0.0) / sums.size();
   profile.tasks = {ComputeLowerMedian(stage.forward_seconds),
                    ComputeLowerMedian(stage.backward_seconds),
-                   ComputeLowerMedian(stage.weight_gradient_seconds), MeasureCpuSeconds([&] {
+                   ComputeLowerMedian(stage.weight_gradient_seconds), MeasureCpuSeconds(pool, [&] {
                      stage.state = engine.ApplyUpdate(stage.state, {&total, 1}, feedback, pool);
                    })};
   return profile;
@@ -94,7 +97,8 @@ std::vector<StageProfile> MeasureStep(const std::vector<StageEngine>& engines,
   for (size_t index = 0; index < engines.size(); ++index) {
     const StageEngine& engine = engines[index];
     const CodecPtr codec =
-        index == 0 ? nullptr : engine.DecodeCodec(step, GetCodecBytes(states[index - 1], step));
+        index == 0 ? nullptr
+                   : engine.DecodeCodec(step, GetCodecBytes(states[index - 1], step), pool);
     stages.push_back(
         {engine, states[index], codec, {engine.CreateSum(step), engine.CreateSum(step)}});
   }
@@ -125,10 +129,11 @@ std::vector<StageProfile> AverageProfiles(const std::vector<std::vector<StagePro
 
 // The first step maps memory and initializes the codecs, so it does not count. A virtual core's
 // speed changes within seconds, so one further step is too short a sample.
-std::vector<StageProfile> MeasureSteadySteps(const std::vector<StageEngine>& engines) {
+std::vector<StageProfile> MeasureSteadySteps(const std::vector<StageEngine>& engines,
+                                             int thread_count) {
   constexpr double kSampleCpuSeconds = 6;
   constexpr size_t kMaxStepCount = 24;
-  ThreadPool pool;
+  ThreadPool pool(thread_count);
   std::vector<StatePtr> states;
   states.reserve(engines.size());
   for (const StageEngine& engine : engines) states.push_back(engine.CreateInitialState(pool));
@@ -143,13 +148,15 @@ std::vector<StageProfile> MeasureSteadySteps(const std::vector<StageEngine>& eng
 
 // Newton-Schulz iterations on each matrix that Muon updates.
 double CountUpdateFlops(const StageContext& context) {
-  constexpr int kIterationCount = 5;
   double flops = 0;
   for (const Parameter& parameter : context.parameters) {
     if (parameter.rule != UpdateRule::kMuon) continue;
     const auto rows = static_cast<double>(std::min(parameter.row_count, parameter.column_count));
     const auto columns = static_cast<double>(std::max(parameter.row_count, parameter.column_count));
-    flops += kIterationCount * rows * rows * (4 * columns + 2 * rows);
+    // Version 1 counts its symmetric products in full, because they are in bf16.
+    const bool is_fast =
+        context.definition->optimizer.newton_schulz_version > 1 && rows >= kMinFastNewtonSchulzSize;
+    flops += rows * rows * (is_fast ? 4 * (3 * columns + rows) : 5 * (4 * columns + 2 * rows));
   }
   return flops;
 }
@@ -204,16 +211,20 @@ double EstimateSumBitsPerValue(int gradient_bits, int microbatch_count, bool is_
   return gradient_bits + std::max(std::log2(microbatch_count) - 1, 0.0) - (is_compact ? 0.8 : 0);
 }
 
-std::vector<StageProfile> MeasureStageProfiles(const RunDefinition& definition,
-                                               int busy_core_count) {
+std::vector<StageProfile> MeasureStageProfiles(const RunDefinition& definition, int busy_core_count,
+                                               int worker_thread_count) {
   const std::vector<StageEngine> engines =
       CreateEngines(CreateRunInputs(definition, CreateRandomDataset(definition)));
   const size_t affordable_count = GetMemorySizeBytes() / 4 / EstimateStepSizeBytes(engines);
-  const int copy_count = static_cast<int>(std::clamp<size_t>(
-      affordable_count, 1, std::clamp(busy_core_count, 1, CountAvailableCpus())));
+  const int thread_count = std::clamp(worker_thread_count, 1, CountAvailableCpus());
+  const int core_count = std::clamp(busy_core_count, thread_count, CountAvailableCpus());
+  const int copy_count =
+      static_cast<int>(std::clamp<size_t>(affordable_count, 1, core_count / thread_count));
+  LogToStderr("timing the tasks on this machine (threads per worker: {}, workers: {})",
+              thread_count, copy_count);
   std::vector<std::vector<StageProfile>> copies(copy_count);
   ThreadPool(copy_count).ParallelFor(copy_count, [&](size_t index) {
-    copies[index] = MeasureSteadySteps(engines);
+    copies[index] = MeasureSteadySteps(engines, thread_count);
   });
   return AverageProfiles(copies);
 }

@@ -39,10 +39,12 @@ Dataset CreateRandomDataset(const RunDefinition& definition);
 // The size of an encoded sum over `microbatch_count` microbatches. See journal/planner.md.
 double EstimateSumBitsPerValue(int gradient_bits, int microbatch_count, bool is_compact);
 
-// Times real steps of `definition` on random tokens, on one core of this machine. Up to
-// `busy_core_count` copies run at once, because cores share caches, memory and execution units.
+// Returns the CPU times of real steps of `definition` on random tokens. Cores share caches, memory
+// and execution units, so copies of `worker_thread_count` threads each run on up to
+// `busy_core_count` cores, as far as the memory allows.
 std::vector<StageProfile> MeasureStageProfiles(const RunDefinition& definition,
-                                               int busy_core_count = 1);
+                                               int busy_core_count = 1,
+                                               int worker_thread_count = 1);
 
 // Takes the times from the operations of the matrix products, at a sustained `flops_per_second`.
 // Encoding and merging sums take no time.

@@ -3,7 +3,10 @@
 #include <algorithm>
 
 #include "planner/step_model.h"
+#include "protocol/network_thread_count.h"
 #include "protocol/scheduling/cluster_model.h"
+#include "protocol/scheduling/relay_sites.h"
+#include "simulation/payload_shares.h"
 #include "store/retention_policy.h"
 
 namespace farpipe {
@@ -24,7 +27,8 @@ std::vector<StageTraffic> ListTraffic(const RunDefinition& definition,
 
 // `workers` is sorted by site.
 StepModel CreateModel(const Config& config, const std::vector<WorkerConfig>& workers,
-                      const std::vector<StageProfile>& profiles, double lan_bytes_per_second) {
+                      const std::vector<StageProfile>& profiles, const MemoryModel& memory,
+                      double lan_bytes_per_second) {
   StepModel model{CreateClusterModel(config.definition, config.runtime),
                   ListTraffic(config.definition, profiles), GetLinkProperties(config.cluster.links),
                   config.definition.training.update_delay == 0};
@@ -38,7 +42,11 @@ StepModel CreateModel(const Config& config, const std::vector<WorkerConfig>& wor
   for (const WorkerConfig& worker : workers) {
     cluster.workers.push_back({worker.site, worker.speed * worker.threads});
     if (worker.stage != kNoHomeStage) cluster.workers.back().home_stage = worker.stage;
+    if (const auto entry = memory.find(worker.name); entry != memory.end()) {
+      cluster.workers.back().max_stage_count = entry->second.max_stage_count;
+    }
   }
+  PlanDetours(config.cluster.links, ScaleThresholds().min_direct_mbit_per_second, cluster);
   for (const SiteRange& source : ListSites(cluster)) {
     for (const SiteRange& destination : ListSites(cluster)) {
       if (source.name == destination.name) continue;
@@ -89,21 +97,35 @@ void AddSaves(const StepModel& step_model, const Hosting& hosting,
   }
 }
 
-// The replicas of a stage in one site each send and receive nearly two sums, on one core.
+// The part of a worker's CPU time for payloads that its busiest thread takes.
+double ComputeSerialShare(const WorkerConfig& worker, double peer_count) {
+  const double thread_count = CountNetworkThreads(worker.threads);
+  if (thread_count == 0) return 1;
+  return std::max(simulation::kEventLoopPayloadShare,
+                  simulation::kNetworkThreadPayloadShare / std::min(peer_count, thread_count));
+}
+
+// The replicas of a stage in one site each send and receive nearly two sums.
 double ComputeSiteExchangeSeconds(const StepModel& model, const ModeledStep& step,
+                                  const std::vector<WorkerConfig>& workers,
                                   const Hardware& hardware) {
-  const double seconds_per_byte =
-      std::max(8e-6 / hardware.lan_mbit_per_second, 2e-9 * hardware.network_cpu_ms_per_megabyte);
-  double max_bytes = 0;
+  double max_seconds = 0;
   for (size_t stage = 0; stage < step.counts.size(); ++stage) {
     std::map<std::string, double> replica_counts;
-    for (size_t worker = 0; worker < step.hosting.size(); ++worker) {
-      if (step.counts[stage][worker] == 0) continue;
-      const double count = ++replica_counts[model.cluster.workers[worker].site];
-      max_bytes = std::max(max_bytes, 2 * (count - 1) / count * model.traffic[stage].sum_bytes);
+    for (size_t worker = 0; worker < workers.size(); ++worker) {
+      if (step.counts[stage][worker] > 0) ++replica_counts[workers[worker].site];
+    }
+    for (size_t worker = 0; worker < workers.size(); ++worker) {
+      const double count = replica_counts[workers[worker].site];
+      if (step.counts[stage][worker] == 0 || count < 2) continue;
+      const double seconds_per_byte = std::max(8e-6 / hardware.lan_mbit_per_second,
+                                               2e-9 * hardware.network_cpu_ms_per_megabyte *
+                                                   ComputeSerialShare(workers[worker], count - 1));
+      max_seconds = std::max(
+          max_seconds, 2 * (count - 1) / count * model.traffic[stage].sum_bytes * seconds_per_byte);
     }
   }
-  return max_bytes * seconds_per_byte;
+  return max_seconds;
 }
 
 }  // namespace
@@ -116,11 +138,12 @@ StepEstimate EstimateStep(const Config& config, const std::vector<StageProfile>&
            std::tie(right.site, right.stage, right.name);
   });
   const double lan_bytes_per_second = hardware.lan_mbit_per_second * 1e6 / 8;
-  const StepModel model = CreateModel(config, workers, profiles, lan_bytes_per_second);
+  const StepModel model =
+      CreateModel(config, workers, profiles, hardware.worker_memory, lan_bytes_per_second);
   const ModeledStep step = ModelStep(model, config.runtime.rebalance_delay_ms > 0);
   const Hosting& hosting = step.hosting;
   StepEstimate estimate{step.seconds, step.link_bytes};
-  estimate.site_exchange_seconds = ComputeSiteExchangeSeconds(model, step, hardware);
+  estimate.site_exchange_seconds = ComputeSiteExchangeSeconds(model, step, workers, hardware);
   estimate.seconds = model.is_synchronous ? step.seconds + estimate.site_exchange_seconds
                                           : std::max(step.seconds, estimate.site_exchange_seconds);
   AddSaves(
@@ -148,6 +171,9 @@ StepEstimate EstimateStep(const Config& config, const std::vector<StageProfile>&
   if (distinct_shares.size() == 1) estimate.site_shares = *distinct_shares.begin();
   for (size_t worker = 0; worker < workers.size(); ++worker) {
     estimate.hosted_stages[workers[worker].name] = hosting[worker];
+    if (IsRelaySite(model.cluster, workers[worker].site)) {
+      estimate.relay_workers.push_back(workers[worker].name);
+    }
   }
   return estimate;
 }

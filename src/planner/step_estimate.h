@@ -16,6 +16,7 @@ struct StepEstimate {
   double site_exchange_seconds = 0;                    // For the gradient sums inside a site.
   double disk_bytes = 0;                               // Written by all workers together.
   std::map<std::string, std::set<int>> hosted_stages;  // By worker.
+  std::vector<std::string> relay_workers;              // Of the sites that detours pass.
   std::map<std::string, int> site_shares;  // Microbatches; empty unless all stages have the same.
 };
 

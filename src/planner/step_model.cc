@@ -4,6 +4,7 @@
 #include <numeric>
 
 #include "protocol/scale_thresholds.h"
+#include "protocol/scheduling/relay_sites.h"
 
 namespace farpipe {
 namespace {
@@ -101,9 +102,12 @@ double StepPredictor::AddMessages() {
       if (from->first != to->first && count > 0) {
         for (const SitePair& sites :
              {SitePair(from->first, to->first), SitePair(to->first, from->first)}) {
-          step_.link_bytes[sites] += count * message_bytes;
-          seconds += count * (model_.links.at(sites).delay_seconds +
-                              GetTransferSeconds(sites, message_bytes));
+          for (const auto& [hop, part] : ListLinkParts(cluster_, sites.first, sites.second)) {
+            step_.link_bytes[hop] += part * count * message_bytes;
+            seconds +=
+                part * count *
+                (model_.links.at(hop).delay_seconds + GetTransferSeconds(hop, message_bytes));
+          }
         }
       }
       if ((from->second -= count) == 0) ++from;

@@ -32,4 +32,18 @@ inline Duration ComputeRoundInterval(const Context& context, const Membership& m
                     ComputeBatchingDelay(context, membership), kMaxBatchingDelay);
 }
 
+// An inventory, a leader's round and a search for expired files take time in proportion to the
+// checkpoints, each of which may be verified or copied in turn. Returns the least time between two
+// of one kind.
+inline Duration ComputeCheckpointScanInterval(size_t checkpoint_count) {
+  constexpr int64_t kMaxPromptCheckpointCount = 256;
+  constexpr Duration kIntervalPerCheckpoint = std::chrono::microseconds(100);
+  const int64_t excess_count = static_cast<int64_t>(checkpoint_count) - kMaxPromptCheckpointCount;
+  return std::clamp(kIntervalPerCheckpoint * excess_count, Duration(), kMaxBatchingDelay);
+}
+
+inline Duration ComputeInventoryInterval(const Inventory& inventory) {
+  return ComputeCheckpointScanInterval(inventory.checkpoints.size());
+}
+
 }  // namespace farpipe

@@ -58,9 +58,15 @@ struct Context {
   // microbatch; and whether this one would count.
   int interrupted_process_count = 0;
   bool is_first_microbatch_pending = false;
-  bool is_fetching_log = false;        // It lacks too many commit records to lead a stage.
-  std::string data_error;              // Why NodeOptions::dataset is null.
-  bool lacks_initial_weights = false;  // A replica is assigned to compute state 0, and cannot.
+  bool is_draining = false;   // See Drainer.
+  bool is_lagging = false;    // A leader has recently found that commits wait for this worker.
+  bool is_withdrawn = false;  // It is to host no stage, not even its home stage. See Withdrawal.
+  bool is_reserve = false;    // Its home stage does not need it at present. See ReservePlanner.
+  std::set<WorkerName> forgotten_workers;  // See Node::ForgetWorker.
+  size_t unseen_worker_count = 0;          // Those of WorkerRoster that this process has never met.
+  bool is_fetching_log = false;            // It lacks too many commit records to lead a stage.
+  std::string data_error;                  // Why NodeOptions::dataset is null.
+  bool lacks_initial_weights = false;      // A replica is assigned to compute state 0, and cannot.
   // The guest stages of the previous process, until another worker is seen to host them.
   std::set<Stage> resumed_stages;
   // The steps and errors of the jobs that have refused an intact input since the last
@@ -96,6 +102,14 @@ struct Context {
   std::set<Stage> secondary_stages;
   std::set<Stage> hosted_stages =
       options.has_home_stage ? std::set{options.stage} : std::set<Stage>();
+  // The further stages whose totals it applies, so that it could take them over. A standby is no
+  // replica: it has no role and no microbatch, and no step or commit waits for it.
+  std::set<Stage> standby_stages;
+  // These three are maintained by TakeoverTimer.
+  Duration step_duration{};           // The median of the recent steps; 0 if unknown.
+  std::optional<Time> takeover_time;  // Set while a stage has no replica. See TakeoverTimer.
+  // A stage has no host other than guests, and LacksMajority holds for the reachable workers.
+  bool lacks_majority = false;
 
   const WorkerName& GetName() const { return options.name; }
   MachineId GetMachineId() const {

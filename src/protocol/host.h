@@ -4,6 +4,7 @@
 #include <functional>
 #include <map>
 #include <string>
+#include <string_view>
 
 #include "base/bytes.h"
 #include "base/ids.h"
@@ -34,15 +35,40 @@ enum class Priority : uint8_t { kControl, kData, kBackground };
 // Runs on the node's thread after its job has finished, before the next Node::ProcessInputs.
 using Completion = std::function<void()>;
 
+// The jobs of an update that is not computed at once.
+enum class UpdatePart : uint8_t {
+  kNone,
+  // See DividedUpdates.
+  kPreparation,
+  kDirection,
+  kApplication,
+  kAudit,
+  // See SegmentedUpdate.
+  kFirstSegment,
+  kMiddleSegment,
+  kLastSegment
+};
+
 // Describes a compute job for traces and for the simulator's cost model.
 struct JobLabel {
-  // "forward", "backward", "weight_gradient", "validation", "sum", "update" or "load".
+  // "forward", "backward", "weight_gradient", "validation", "sum", "update", "update_audit" or
+  // "load".
   const char* name = "";
   Step step;
   Microbatch microbatch;
   // Another stage may be waiting for it, so it takes the threads of later and of other jobs.
   bool is_urgent = false;
   Stage stage;
+  UpdatePart update_part = UpdatePart::kNone;
+  // The expected duration, relative to that of a whole update or of the job for a whole sum.
+  double update_share = 1;
+
+  // Whether it is the first job of an update, or its only one.
+  bool BeginsUpdate() const {
+    return name == std::string_view("update") &&
+           (update_part == UpdatePart::kNone || update_part == UpdatePart::kPreparation ||
+            update_part == UpdatePart::kFirstSegment);
+  }
 };
 
 // Everything that a Node asks of the outside world; implemented by the worker and by the simulator.
@@ -73,6 +99,9 @@ class Host {
   // return.
   virtual void SubmitCompute(JobLabel label, std::function<Completion(ThreadPool&)> job) = 0;
   virtual void SubmitDisk(std::function<Completion(Store&)> job) = 0;
+
+  // What counts against NodeOptions::memory_bytes. A freed Buffer stops counting at once.
+  virtual size_t MeasureMemoryBytes() { return 0; }
 
   virtual void RecordEvent(const Event& event) = 0;
   // Below 1 while this machine computes much more slowly than it used to. Only for the status.

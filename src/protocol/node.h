@@ -17,6 +17,7 @@
 
 namespace farpipe {
 
+struct MemorySizes;
 class Dataset;
 struct RelayedQuery;
 class SharedFiles;
@@ -36,7 +37,8 @@ struct NodeOptions {
   std::vector<LinkConfig> links;  // Those whose rates are configured.
   // By stage: the size of a sum that loads `links`, if it does not follow from `definition`.
   std::vector<double> sum_sizes_bytes;
-  std::string address;  // Where other workers can connect to this one.
+  std::vector<double> state_sizes_bytes;  // The same for a state.
+  std::string address;                    // Where other workers can connect to this one.
   std::vector<std::string> join_addresses;
   // Differs between a state directory and its copies, which must not dial the stored addresses.
   Digest directory_id;
@@ -56,11 +58,15 @@ struct NodeOptions {
   std::shared_ptr<SharedFiles> shared_files;  // May be null.
   // Whether a client's lease forbids deleting the checkpoints of a step, in any run.
   std::function<bool(Step)> is_leased = [](Step /*step*/) { return false; };
-  // The stored activations of all hosted stages may take `memory_bytes` less `replica_bytes` for
-  // each stage, or `min_activation_bytes` if that is more. Beyond it, forward tasks are repeated.
-  size_t memory_bytes = 0;
-  size_t replica_bytes = 0;
-  size_t min_activation_bytes = size_t{1} << 50;
+  // Whether the host has uploads left, for which the node of a finished run keeps serving.
+  std::function<bool()> is_archiving = [] { return false; };
+  size_t memory_bytes = size_t{1} << 50;  // See MemoryBudget.
+  // For the boundary messages of all hosted stages, beyond those of their smallest windows.
+  size_t max_message_bytes = size_t{1} << 50;
+  // For a simulation, by stage: the replicas' buffers count as used memory, with these sizes.
+  std::shared_ptr<const std::vector<MemorySizes>> modeled_sizes;
+  std::optional<int>
+      modeled_token_count;  // For a simulation: of the microbatch that it stands for.
   ScaleThresholds thresholds;
   // The most bytes of a state that one disk job moves. The simulator lowers it to fit its states.
   size_t disk_block_bytes = size_t{32} << 20;
@@ -79,6 +85,7 @@ struct NodeOutcome {
   FailureKind failure_kind = FailureKind::kOther;
   // With kFinished: the run has had several sites, and releasing one may lose a retained step.
   bool is_unmirrored = false;
+  size_t site_count = 0;  // With kFinished: those that hold the final step.
 };
 
 // One worker's whole protocol: a state machine with no I/O, threads or clock. The host delivers
@@ -102,6 +109,10 @@ class Node {
   // Ends the run on every reachable worker, once the steps computed so far are committed or cannot
   // be. A second call does not wait for that.
   void RequestStop();
+  // Ends only this worker, with kStopped, within runtime.grace_period_ms. See Drainer.
+  void RequestDrain();
+  // Ends the alerts about an unreachable worker until it returns.
+  void ForgetWorker(const WorkerName& name);
   // Whether this or a reachable worker was asked to stop, or the run has failed.
   bool IsStopping() const;
   // The neighbours that have announced their exit.
@@ -121,11 +132,18 @@ class Node {
   // Only the leader of stage 0 returns one.
   std::optional<int> FindRequiredRun() const;
 
+  // The step from which `stage` is being replayed. Only that stage's leader returns one.
+  std::optional<Step> FindReplayStep(Stage stage) const;
+  // Makes the node use a checkpoint file that the host has added to its store.
+  void AddCheckpointFile(const std::string& path);
+
   // The status of other stages is requested on demand, so it is complete from about one round trip
   // after the first call, and stays current while calls are at most 10 s apart.
   // Without `polls_leaders` it costs no traffic, and lacks the progress of stages and workers.
   RunStatus GetStatus(bool polls_leaders = true);
   const std::set<Stage>& GetHostedStages() const;
+  // The reachable workers that advertise one of NodeOptions::join_addresses, by that address.
+  std::map<std::string, WorkerName> ListJoinedWorkers() const;
   const TrafficCounters& GetSentBytes() const;
   const std::map<Stage, StageCounters>& GetStageCounters() const;
   // Describes the newest state of `stage` in memory; null if there is none.

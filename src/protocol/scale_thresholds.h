@@ -28,6 +28,11 @@ struct ScaleThresholds {
   double min_machine_mbit_per_second = 30;
   // The least that a worker may have waiting at a link's gateway, in each class of chunks.
   uint32_t min_link_window_bytes = 64 << 10;
+  // Replicas divide an update if that shortens it by this much, with directions sent at this rate.
+  // Its audit delays the commit by up to a step, which a smaller gain is not worth.
+  double min_update_gain_ms = 1000;
+  double direction_mbit_per_second = 3000;
+  bool always_divides_updates = false;  // For the simulator's campaigns, whose updates are short.
 };
 
 }  // namespace farpipe

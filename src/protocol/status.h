@@ -15,6 +15,7 @@ namespace farpipe {
 inline constexpr std::string_view kStartingPhase = "starting";
 // The state of a worker with NodeOptions::is_paused, and the phase if no other is reachable.
 inline constexpr std::string_view kPausedState = "paused";
+inline constexpr std::string_view kDrainingState = "draining";  // Of a worker; see Drainer.
 
 // Bytes of frame headers and payloads, keyed by destination site and then by kind: "activation",
 // "gradient", "validation", "codec", "feedback", "sum", "state", "control", or "relay" for objects
@@ -41,7 +42,7 @@ struct WorkerStatus {
                 // stage.
   std::string site;
   std::string address;
-  // "computing", "standby", "catching_up", "paused", "unreachable" or "excluded".
+  // "computing", "standby", "catching_up", "paused", "draining", "unreachable" or "excluded".
   std::string state;
   std::string error;  // Why the worker is unreachable or its disk has failed; otherwise empty.
   std::optional<Step> state_step;  // Its newest state in memory.
@@ -71,8 +72,10 @@ struct StageStatus {
   // The leader was asked, and has not answered since the last change of members or pins.
   bool is_stale = false;
   bool has_single_copy = false;  // See CopyPlanner::HasSingleCopy.
+  // The newest step that each standby could compute by itself; unset while it has no state.
+  std::map<WorkerName, std::optional<Step>> standby_steps;
   FARPIPE_FIELDS(stage, leader, waiting_for, metrics, checkpoint_holders, unmirrored_steps,
-                 lost_pins, is_stale, has_single_copy)
+                 lost_pins, is_stale, has_single_copy, standby_steps)
   bool operator==(const StageStatus&) const = default;
 };
 
@@ -100,6 +103,14 @@ struct LinkStatus {
   FARPIPE_FIELDS(source_site, destination_site, bytes_per_second)
 };
 
+// What would happen if a site were lost now.
+struct SiteLoss {
+  std::string site;
+  std::string obstacle;  // Why the other sites could not continue; empty if they could.
+  Step resume_step;      // The newest step of which they have every stage.
+  FARPIPE_FIELDS(site, obstacle, resume_step)
+};
+
 // The whole run, as one worker sees it.
 struct RunStatus {
   WorkerName reporter;
@@ -123,9 +134,13 @@ struct RunStatus {
   std::set<int64_t> lost_abandoned_pins;
   // See DescribeRollbacks. These outlast the entries of `workers`.
   std::map<WorkerName, std::string> unaudited_exclusions;
+  std::vector<SiteLoss> site_losses;  // Empty in one site, or while a leader's report is missing.
+  // Those with RosterEntry::has_left. They raise no alert, but may still return with their files.
+  std::vector<WorkerStatus> departed_workers;
   FARPIPE_FIELDS(reporter, run_id, final_step, last_commit, last_agreed, phase, waiting_for, stages,
                  workers, conditions, replicas, boundary_creep, links, train_token_count,
-                 unmirrored_abandoned_pins, lost_abandoned_pins, unaudited_exclusions)
+                 unmirrored_abandoned_pins, lost_abandoned_pins, unaudited_exclusions, site_losses,
+                 departed_workers)
 };
 
 }  // namespace farpipe

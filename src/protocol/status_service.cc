@@ -8,6 +8,7 @@
 #include "protocol/batching.h"
 #include "protocol/commit/rollback_advice.h"
 #include "protocol/durability/shared_file_rule.h"
+#include "protocol/durability/site_loss_status.h"
 
 namespace farpipe {
 namespace {
@@ -86,6 +87,11 @@ void AddPauses(const WorkerList& members, RunStatus& status) {
   } else if (status.phase == "stalled") {
     status.waiting_for += fmt::format("; worker {} is paused", fmt::join(paused_names, ", "));
   }
+}
+
+std::string DescribeWithdrawal(const WorkerInfo& worker) {
+  return fmt::format("it hosts no stage for now, because {}; it still stores mirrors",
+                     worker.is_lagging ? "commits waited for its link" : "it keeps restarting");
 }
 
 RelayedPeers ListRelayedPeers(const Overlay& overlay) {
@@ -172,17 +178,31 @@ void StatusService::AddSilentWorkers(RunStatus& status) const {
   for (WorkerStatus& worker : status.workers) {
     const WorkerInfo& record = *membership.FindRecord(worker.name);
     worker.hosted_stages = record.hosted_stages;
+    if (record.DelaysCommits() && record.hosted_stages.empty() && !record.is_paused) {
+      worker.state = "standby";
+      if (worker.error.empty()) worker.error = DescribeWithdrawal(record);
+    }
+    // A reserve, or a worker of a relay site, has nothing to catch up with.
+    const bool is_unneeded = !record.has_home_stage && record.ready && !record.is_paused &&
+                             membership.FindLeader(record.stage) != nullptr;
+    if ((record.is_reserve || is_unneeded) && record.hosted_stages.empty()) {
+      worker.state = "standby";
+    }
+    if (record.is_draining) worker.state = kDrainingState;
     if (record.job_failure && record.disk_error.empty()) worker.error = record.job_failure->message;
   }
   for (const RosterEntry& worker : roster_.ListAbsentWorkers()) {
     const bool is_excluded = excluded.contains(worker.name);
     const std::string* advice = FindOrNull(status.unaudited_exclusions, worker.name);
     const std::string cause = advice != nullptr ? *advice : "its results were wrong";
-    status.workers.push_back({worker.name, worker.stage, worker.site, worker.address,
-                              is_excluded ? "excluded" : "unreachable",
-                              is_excluded ? cause : overlay_.dialer().GetFailure(worker.address)});
-    status.workers.back().unreachable_seconds = 1e-3 * static_cast<double>(worker.absence_ms);
-    status.workers.back().hosted_stages = worker.hosted_stages;
+    // The workers of a stage without a replica explain the stall.
+    const bool has_left = worker.has_left && membership.FindLeader(worker.stage) != nullptr;
+    std::vector<WorkerStatus>& workers = has_left ? status.departed_workers : status.workers;
+    workers.push_back({worker.name, worker.stage, worker.site, worker.address,
+                       is_excluded ? "excluded" : "unreachable",
+                       is_excluded ? cause : overlay_.dialer().GetFailure(worker.address)});
+    workers.back().unreachable_seconds = 1e-3 * static_cast<double>(worker.absence_ms);
+    workers.back().hosted_stages = worker.hosted_stages;
   }
   std::sort(status.workers.begin(), status.workers.end(), [](const auto& left, const auto& right) {
     return std::tie(left.stage, left.name) < std::tie(right.stage, right.name);
@@ -193,9 +213,9 @@ void StatusService::AddSilentWorkers(RunStatus& status) const {
 bool StatusService::AreHoldersUncertain() const {
   return std::ranges::any_of(overlay_.membership().ListReachable(), [&](const WorkerInfo* worker) {
     const Time* close_time = FindOrNull(close_times_, worker->name);
-    return !worker->ready ||
-           (close_time != nullptr && context_.now < *close_time + kRefreshInterval &&
-            !ContainsValue(overlay_.ListNeighbors(), worker->name));
+    return !worker->ready || (close_time != nullptr && !worker->is_draining &&
+                              context_.now < *close_time + kRefreshInterval &&
+                              !ContainsValue(overlay_.ListNeighbors(), worker->name));
   });
 }
 
@@ -277,6 +297,11 @@ RunStatus StatusService::GetStatus(bool polls_leaders) {
   status.unaudited_exclusions = DescribeRollbacks(context_, invalidations_, ledger_);
   AddSilentWorkers(status);
   AddConditionsAndLinks(overlay_.membership(), status);
+  if (polls_leaders && !context_.is_finished &&
+      std::ranges::none_of(status.stages, &StageStatus::is_stale)) {
+    status.site_losses =
+        ListSiteLosses(context_, overlay_.membership(), status.stages, agreed_step);
+  }
 
   status.phase = "training";
   if (!disk_.IsOpen() && (agreed_step == Step(0) || ledger_.IsFetching())) {

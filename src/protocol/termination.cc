@@ -80,6 +80,10 @@ void Termination::UpdateTermination(bool is_writing, bool is_disk_hung) {
     pending_outcome_ = DecideOutcome();
   }
   if (!pending_outcome_) return WarnOfPossibleEnd();
+  if (pending_outcome_->kind == NodeOutcome::Kind::kFinished && !shutdown_ &&
+      !context_.is_draining && context_.options.is_archiving()) {
+    return;
+  }
   // A slow disk gets the time to log what a stop has reported, but not the commits of a later
   // start.
   if (context_.now <= linger_start_time_ + kMaxLinger) stop_step_ = ledger_.GetCommittedStep();

@@ -25,7 +25,8 @@ class Termination {
   void RequestStop();
   // Such a worker may linger, but must start no commit.
   bool IsShuttingDown() const;
-  // Ends only this node, without lingering.
+  // These two end only this node, without lingering.
+  void EndLocally(NodeOutcome outcome) { outcome_ = std::move(outcome); }
   void FailLocally(const std::string& error) { outcome_ = {NodeOutcome::Kind::kFailed, error}; }
 
   // `is_writing`: a disk job is in progress. Call it after FinishTracker::UpdateFinishedState.

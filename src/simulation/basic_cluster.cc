@@ -4,10 +4,10 @@ namespace farpipe::simulation {
 namespace {
 
 // See NodeOptions::sum_sizes_bytes. The sizes are scaled as the workers' link rates are.
-std::vector<double> ListSumSizes(const Scenario& scenario) {
+std::vector<double> ListObjectSizes(const Scenario& scenario, ObjectKind kind) {
   std::vector<double> sizes_bytes;
   if (!scenario.costs.get_object_bytes) return sizes_bytes;
-  ObjectKey key{.kind = ObjectKind::kSum};
+  ObjectKey key{.kind = kind};
   key.microbatches.Insert(Microbatch(0));
   for (; key.stage < Stage(scenario.config.definition.GetStageCount()); ++key.stage) {
     sizes_bytes.push_back(scenario.costs.get_object_bytes(key) / scenario.costs.payload_scale);
@@ -64,7 +64,6 @@ void BasicCluster::CreateProcess(Machine& machine, const RunHistory& history,
   const bool has_data =
       worker.stage <= 0 || world_.random.DrawBool(0.7) || world_.scenario.has_data_everywhere;
   machine.has_data = has_data;
-  const int activation_mib = world_.scenario.config.runtime.activation_memory_mib;
   machine.process =
       std::make_shared<Process>(world_, network_, machine, *this, inputs_.run_id, history);
   machine.process->Start({.name = worker.name,
@@ -73,7 +72,8 @@ void BasicCluster::CreateProcess(Machine& machine, const RunHistory& history,
                           .site = worker.site,
                           .machine = machine.physical_machine,
                           .links = world_.scenario.ListWorkerLinks(),
-                          .sum_sizes_bytes = ListSumSizes(world_.scenario),
+                          .sum_sizes_bytes = ListObjectSizes(world_.scenario, ObjectKind::kSum),
+                          .state_sizes_bytes = ListObjectSizes(world_.scenario, ObjectKind::kState),
                           .address = worker.name,
                           .join_addresses = machine.join_addresses,
                           .incarnation = world_.random.DrawBits(),
@@ -86,9 +86,6 @@ void BasicCluster::CreateProcess(Machine& machine, const RunHistory& history,
                           .max_stage_count = world_.scenario.GetMaxStageCount(worker.name),
                           .max_stored_stage_count = world_.scenario.max_stored_stage_count,
                           .shared_files = machine.shared_files,
-                          .min_activation_bytes = activation_mib < 0
-                                                      ? size_t{1} << 40
-                                                      : static_cast<size_t>(activation_mib) << 20,
                           .thresholds = world_.scenario.GetWorkerThresholds(),
                           .disk_block_bytes = world_.scenario.disk_block_bytes});
 }

@@ -35,6 +35,7 @@ struct Machine {
   std::function<Time(const std::function<Time()>& round)> run_round;
   std::function<void(const JobLabel&)> before_task;  // See Host::InterceptJob.
   bool has_hung_compute = false;                     // No compute job ends while it is set.
+  std::function<size_t()> measure_memory;            // See Host::MeasureMemoryBytes. May be null.
   FakeFileSystem disk;
   std::shared_ptr<SharedFiles> shared_files;  // See NodeOptions. May be null.
   std::string physical_machine;               // See NodeOptions::machine.

@@ -334,9 +334,9 @@ void Network::TransmitNextSlice(Link& link) {
         std::min<double>(frames.front().remaining_bytes, kMaxFramePayloadBytes);
     frames.front().remaining_bytes -= slice_bytes;
     link.is_busy = true;
-    Time cpu_end_time = end->local.endpoint->ProcessPayload(slice_bytes);
+    Time cpu_end_time = end->local.endpoint->ProcessPayload(end->remote.name, slice_bytes);
     if (Endpoint* receiver = end->remote.endpoint) {
-      cpu_end_time = std::max(cpu_end_time, receiver->ProcessPayload(slice_bytes));
+      cpu_end_time = std::max(cpu_end_time, receiver->ProcessPayload(end->local.name, slice_bytes));
     }
     const auto release_link = [this, &link, end, priority, cpu_end_time] {
       const Duration cpu_delay = cpu_end_time - world_.queue.GetTime();

@@ -21,7 +21,7 @@ class Endpoint {
   // The same for Node::OnFrame. `peer` outlives the process.
   virtual void DeliverFrame(const WorkerName& peer, const Frame& frame) = 0;
   // Returns the time at which the machine's CPU has sent or received `size_bytes` of payload.
-  virtual Time ProcessPayload(double size_bytes) = 0;
+  virtual Time ProcessPayload(const WorkerName& peer, double size_bytes) = 0;
 };
 
 // Control bytes are the headers of all frames; payload bytes are scaled by the cost model.

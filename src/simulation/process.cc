@@ -16,6 +16,7 @@ Process::Process(World& world, Network& network, Machine& machine, ProcessObserv
 void Process::Start(NodeOptions options) {
   network_.AttachProcess(machine_.worker.name, *this);
   options.max_concurrent_jobs = machine_.worker.threads;
+  if (world_.scenario.adjust_options) world_.scenario.adjust_options(options);
   node_.emplace(std::move(options), *this);
   ScheduleProcessing(0us);
 }
@@ -104,25 +105,54 @@ void Process::SubmitCompute(JobLabel label, std::function<Completion(ThreadPool&
   if (compute_jobs_.size() == 1) StartComputeJob();
 }
 
-// Concurrent jobs complete in a random order, and each takes effect at the start or at the end of
-// its duration. The worker's threads are included in its speed.
-void Process::StartComputeJob() {
-  const bool is_concurrent = compute_jobs_.size() > 1;
-  if (is_concurrent) {
+// An urgent job takes all threads, in the order of submission. The others take turns.
+void Process::SelectComputeJob() {
+  if (world_.scenario.costs.has_job_priorities) {
+    const auto urgent = std::ranges::find_if(
+        compute_jobs_, [](const ComputeJob& job) { return job.label.is_urgent; });
+    if (urgent != compute_jobs_.end()) std::rotate(compute_jobs_.begin(), urgent, urgent + 1);
+  } else if (compute_jobs_.size() > 1) {
     std::swap(compute_jobs_.front(),
               compute_jobs_[world_.random.DrawInteger<size_t>(0, compute_jobs_.size() - 1)]);
   }
-  const JobLabel label = compute_jobs_.front().label;
+}
+
+// The worker's threads are included in its speed.
+Duration Process::DrawJobDuration(const JobLabel& label) {
   const CostModel& costs = world_.scenario.costs;
   const bool is_last_stage =
       label.stage + 1 == Stage(world_.scenario.config.definition.GetStageCount());
   const double factor = (is_last_stage ? costs.last_stage_factor : 1) / machine_.worker.speed;
   const auto* stage_durations = FindOrNull(costs.job_durations_by_stage, label.stage);
   const auto& durations = stage_durations != nullptr ? *stage_durations : costs.job_durations;
-  const Duration duration = world_.AddJitter(ScaleDuration(durations.at(label.name), factor));
+  const char* const name = label.update_part == UpdatePart::kNone ? label.name : "update";
+  const Duration duration =
+      world_.AddJitter(ScaleDuration(durations.at(name), factor * label.update_share));
   observer_.OnJobStarted(machine_, label, duration);
   world_.Trace(machine_.worker.name, "job {} stage {} step {} microbatch {}, for {} us", label.name,
                label.stage, label.step, label.microbatch, duration.count());
+  return duration;
+}
+
+// A job takes effect at the start or at the end of its last time slice.
+void Process::StartComputeJob() {
+  constexpr int kSliceCount = 4;
+  const bool is_concurrent = compute_jobs_.size() > 1;
+  SelectComputeJob();
+  ComputeJob& next = compute_jobs_.front();
+  if (next.slice_count == 0) {
+    const bool is_preemptible = world_.scenario.costs.has_job_priorities &&
+                                machine_.worker.threads > 1 && !next.label.is_urgent;
+    next.slice_count = is_preemptible ? kSliceCount : 1;
+    next.slice_duration = DrawJobDuration(next.label) / next.slice_count;
+  }
+  if (--next.slice_count > 0) {
+    processor_.StartJob();
+    return ScheduleJobEnd(next.slice_duration, [this] {
+      std::rotate(compute_jobs_.begin(), compute_jobs_.begin() + 1, compute_jobs_.end());
+      StartComputeJob();
+    });
+  }
   const auto execute_job = [this] {
     ThreadPool pool;
     std::fesetround(machine_.rounding_mode);
@@ -133,12 +163,13 @@ void Process::StartComputeJob() {
   };
   Completion completion = is_concurrent && world_.random.DrawBool(0.5) ? execute_job() : nullptr;
   processor_.StartJob();
-  ScheduleJobEnd(duration, [this, execute_job, completion = std::move(completion)]() mutable {
-    if (!completion) completion = execute_job();
-    compute_jobs_.pop_front();
-    if (!compute_jobs_.empty()) StartComputeJob();
-    DeliverInput([completion = std::move(completion)](Node&) { completion(); });
-  });
+  ScheduleJobEnd(next.slice_duration,
+                 [this, execute_job, completion = std::move(completion)]() mutable {
+                   if (!completion) completion = execute_job();
+                   compute_jobs_.pop_front();
+                   if (!compute_jobs_.empty()) StartComputeJob();
+                   DeliverInput([completion = std::move(completion)](Node&) { completion(); });
+                 });
 }
 
 void Process::ScheduleJobEnd(Duration duration, std::function<void()> action) {

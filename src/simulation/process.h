@@ -45,7 +45,9 @@ class Process : public Host, public Endpoint, public std::enable_shared_from_thi
 
   void DeliverInput(std::function<void(Node&)> input) override;
   void DeliverFrame(const WorkerName& peer, const Frame& frame) override;
-  Time ProcessPayload(double size_bytes) override { return processor_.AddPayload(size_bytes); }
+  Time ProcessPayload(const WorkerName& peer, double size_bytes) override {
+    return processor_.AddPayload(peer, size_bytes);
+  }
 
   void Connect(const std::string& address) override;
   void Disconnect(const WorkerName& peer) override;
@@ -56,18 +58,26 @@ class Process : public Host, public Endpoint, public std::enable_shared_from_thi
   }
   void SubmitCompute(JobLabel label, std::function<Completion(ThreadPool&)> job) override;
   void SubmitDisk(std::function<Completion(Store&)> job) override;
+  size_t MeasureMemoryBytes() override {
+    return machine_.measure_memory ? machine_.measure_memory() : 0;
+  }
   void RecordEvent(const Event& event) override;
 
  private:
   struct ComputeJob {
     JobLabel label;
     std::function<Completion(ThreadPool&)> run;
+    int slice_count = 0;  // The time slices that have yet to begin; 0 before the first.
+    Duration slice_duration{};
   };
 
   // Runs `action` after `delay`, unless the process has ended; a pause defers it.
   void ScheduleAction(Duration delay, std::function<void()> action);
   void RunOrDefer(std::function<void()> action);
   void ScheduleProcessing(Duration delay);
+  // Moves the job that gets the threads next to the front.
+  void SelectComputeJob();
+  Duration DrawJobDuration(const JobLabel& label);
   void StartComputeJob();
   // Runs `action` once the compute job has had the CPU for `duration`.
   void ScheduleJobEnd(Duration duration, std::function<void()> action);

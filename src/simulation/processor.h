@@ -4,6 +4,8 @@
 #include <optional>
 #include <utility>
 
+#include "protocol/network_thread_count.h"
+#include "simulation/payload_shares.h"
 #include "simulation/world.h"
 
 namespace farpipe::simulation {
@@ -26,9 +28,17 @@ class Processor {
     return AddWork(ScaleDuration(duration, 1 / core_speed), loop_end_time_);
   }
   // Returns the time at which the machine has sent or received them.
-  Time AddPayload(double size_bytes) {
-    const Duration megabyte_duration = world_.scenario.costs.protocol.megabyte_duration;
-    return AddWork(ScaleDuration(megabyte_duration, size_bytes / 1e6), payload_end_time_);
+  Time AddPayload(const WorkerName& peer, double size_bytes) {
+    const Duration duration =
+        ScaleDuration(world_.scenario.costs.protocol.megabyte_duration, size_bytes / 1e6);
+    const int thread_count = CountNetworkThreads(worker_.threads);
+    if (thread_count == 0) return AddWork(duration, payload_end_time_);
+    // A connection uses one thread at a time, and all of them share the threads.
+    const Duration thread_duration = ScaleDuration(duration, kNetworkThreadPayloadShare);
+    const Time now = world_.queue.GetTime();
+    threads_end_time_ = std::max(threads_end_time_, now) + thread_duration / thread_count;
+    return std::max({AddWork(ScaleDuration(duration, kEventLoopPayloadShare), payload_end_time_),
+                     AddWork(thread_duration, connection_end_times_[peer]), threads_end_time_});
   }
 
   void StartJob() { preempted_duration_ = Duration(); }
@@ -54,6 +64,8 @@ class Processor {
   int64_t frame_count_ = 0;
   Time loop_end_time_{0};
   Time payload_end_time_{0};
+  std::map<WorkerName, Time> connection_end_times_;
+  Time threads_end_time_{0};
   std::optional<Duration> preempted_duration_;  // Empty while no job runs.
 };
 

@@ -46,6 +46,8 @@ struct CostModel {
   std::map<Stage, JobDurations> job_durations_by_stage;  // Overrides `job_durations`.
   // Multiplies the job durations of a worker while it serves the last stage.
   double last_stage_factor = 1;
+  // Concurrent jobs share the threads as in a worker. Otherwise they complete in a random order.
+  bool has_job_priorities = false;
   Duration disk_job_duration = 5ms;
   // Every duration and latency is multiplied by a random factor from 1 to 1 + `jitter`.
   double jitter = 0;
@@ -72,6 +74,7 @@ struct Scenario {
   WorkerName faulty_worker;                    // The one that computes wrong bits, if any.
   std::map<WorkerName, int> max_stage_counts;  // Of the workers whose memory limits them.
   int max_stored_stage_count = NodeOptions().max_stored_stage_count;
+  std::function<void(NodeOptions&)> adjust_options;  // Runs at each start of a worker. May be null.
   bool has_malformed_frames = false;
   bool has_data_everywhere = true;  // Otherwise some workers cannot host stage 0.
 
@@ -97,6 +100,7 @@ struct Scenario {
     ScaleThresholds scaled = thresholds;
     scaled.min_direct_mbit_per_second /= costs.payload_scale;
     scaled.min_machine_mbit_per_second /= costs.payload_scale;
+    scaled.direction_mbit_per_second /= costs.payload_scale;
     return scaled;
   }
 };

@@ -14,6 +14,8 @@
 #include "base/median.h"
 #include "base/serialize.h"
 #include "base/text_file.h"
+#include "data/local_directory.h"
+#include "data/remote_buckets.h"
 #include "stage/transformers_config.h"
 
 namespace farpipe {
@@ -38,9 +40,8 @@ std::set<Path> ListIndexedFiles(const Path& index_path) try {
 }
 
 // Selects the files that transformers loads, or else every safetensors file.
-std::set<Path> ListWeightFiles(const Path& path) {
+std::set<Path> ListLocalWeightFiles(const Path& path) {
   namespace fs = std::filesystem;
-  if (!fs::is_directory(path)) return {path};
   std::set<Path> paths;
   const std::string name = ReadTransformersConfig(path).value_or(TransformersConfig()).weights_name;
   if (!name.empty()) {
@@ -57,6 +58,16 @@ std::set<Path> ListWeightFiles(const Path& path) {
         entry.stem() == "adapter_model" || entry.filename() == kCodecStatesFileName;
     if (entry.extension() == ".safetensors" && (is_unnamed || is_addition)) paths.insert(entry);
   }
+  return paths;
+}
+
+std::set<Path> ListWeightFiles(const Path& path) {
+  if (!IsDataDirectory(path)) return {path};
+  std::set<Path> paths;
+  ReadLocalDirectory(path, [&](const LocalDirectory& local) {
+    for (const Path& file : ListLocalWeightFiles(local.path()))
+      paths.insert(local.RestoreNames(file));
+  });
   return paths;
 }
 
@@ -115,6 +126,24 @@ void RepeatSharedHeads(const StageShape& shape, StoredTensor& tensor) {
   tensor.bytes = SharedBytes(std::move(repeated));
 }
 
+// An added token gets the mean row, so that its logit is below the largest of the others.
+void AppendMeanRows(size_t row_count, StoredTensor& table) {
+  const size_t stored_row_count = table.shape[0];
+  const size_t column_count = table.shape[1];
+  const auto values = std::make_shared<std::vector<float>>(row_count * column_count);
+  ReadFloats(table, std::span(*values).first(stored_row_count * column_count));
+  std::vector<double> sums(column_count);
+  for (size_t index = 0; index < values->size(); ++index) {
+    double& sum = sums[index % column_count];
+    if (index < stored_row_count * column_count) {
+      sum += (*values)[index];
+    } else {
+      (*values)[index] = static_cast<float>(sum / static_cast<double>(stored_row_count));
+    }
+  }
+  table = {"F32", {row_count, column_count}, {values, AsBytes(std::span(*values))}};
+}
+
 // Returns the RMS of evenly spaced rows, or 0 if the matrix is not one of finite floats.
 double EstimateRms(const FileTensor& matrix) try {
   constexpr size_t kSampledRowCount = 16;
@@ -132,6 +161,8 @@ double EstimateRms(const FileTensor& matrix) try {
   }
   const double rms = std::sqrt(square_sum / static_cast<double>(kSampledRowCount * row.size()));
   return std::isfinite(rms) ? rms : 0;
+} catch (const RemoteReadError&) {
+  throw;
 } catch (const Error&) {
   return 0;  // InitialWeights reports it, with the tensor's name.
 }
@@ -184,7 +215,7 @@ std::vector<int> ListSubspaceRanks(const RunDefinition& definition) {
 
 StartingPoint InspectInitialWeights(const Path& path) {
   // transformers would apply this adapter. One in safetensors is refused by its tensors' names.
-  if (const Path adapter_path = path / "adapter_model.bin"; std::filesystem::exists(adapter_path)) {
+  if (const Path adapter_path = path / "adapter_model.bin"; DataPathExists(adapter_path)) {
     throw Error("{} is an adapter, which is not supported; merge it into the weights, or remove it",
                 adapter_path.string());
   }
@@ -217,11 +248,13 @@ StartingPoint InspectInitialWeights(const Path& path) {
 
 InitialWeights::InitialWeights(const Path& path, const RunDefinition& definition)
     : tensors_(OpenTensors(path)) {
+  size_t stored_vocab_size = 0;  // Without config.json, [model] must describe the tensors.
   if (const std::optional<TransformersConfig> config = ReadTransformersConfig(path)) {
+    stored_vocab_size = config->model.vocab_size;
     CheckSameModel(*config, definition);
     if (config->has_tied_head) UntieHead();
   }
-  AdaptModelTensors(definition);
+  AdaptModelTensors(definition, stored_vocab_size);
   for (const auto& [name, location] : tensors_) {
     const StoredTensor tensor = ReadAdaptedTensor(name);
     const Digest digest = tensor_digests_[name] = ComputeDigest(tensor.bytes.span());
@@ -233,6 +266,7 @@ InitialWeights::InitialWeights(const Path& path, const RunDefinition& definition
 StoredTensor InitialWeights::ReadAdaptedTensor(const std::string& name) const {
   StoredTensor tensor = tensors_.at(name).ReadContent();
   if (shared_head_shapes_.contains(name)) RepeatSharedHeads(shared_head_shapes_.at(name), tensor);
+  if (vocab_sizes_.contains(name)) AppendMeanRows(vocab_sizes_.at(name), tensor);
   return tensor;
 }
 
@@ -267,7 +301,7 @@ void InitialWeights::UntieHead() {
   has_untied_head_ = true;
 }
 
-void InitialWeights::AdaptModelTensors(const RunDefinition& definition) {
+void InitialWeights::AdaptModelTensors(const RunDefinition& definition, size_t stored_vocab_size) {
   std::set<std::string> names;
   for (Stage stage; stage.value() < definition.GetStageCount(); ++stage) {
     const StageShape shape = definition.GetStageShape(stage);
@@ -284,6 +318,11 @@ void InitialWeights::AdaptModelTensors(const RunDefinition& definition) {
         tensor.shape[0] = shape.GetKeyValueSize();
       }
       const std::vector<size_t> expected = spec.GetDimensions();
+      if ((spec.role == TensorRole::kEmbedding || spec.role == TensorRole::kHead) &&
+          tensor.shape.size() == 2 && tensor.shape[0] == stored_vocab_size &&
+          stored_vocab_size > 0 && stored_vocab_size < expected[0]) {
+        vocab_sizes_[spec.name] = tensor.shape[0] = expected[0];
+      }
       if (tensor.shape != expected) {
         throw Error("tensor {} has shape [{}], but the [model] table implies [{}]", spec.name,
                     fmt::join(tensor.shape, ", "), fmt::join(expected, ", "));

@@ -56,10 +56,11 @@ class InitialWeights {
   StoredTensor ReadAdaptedTensor(const std::string& name) const;
   StoredTensor ReadVerifiedTensor(const std::string& name) const;
   void UntieHead();
-  void AdaptModelTensors(const RunDefinition& definition);
+  void AdaptModelTensors(const RunDefinition& definition, size_t stored_vocab_size);
 
   FileTensorMap tensors_;
   std::map<std::string, StageShape> shared_head_shapes_;  // for the tensors whose heads repeat
+  std::map<std::string, size_t> vocab_sizes_;  // for the tables that get rows for added tokens
   std::map<std::string, Digest> tensor_digests_;
   Digest digest_;
   bool has_untied_head_ = false;

@@ -7,6 +7,7 @@
 #include "data/document_delimiters.h"
 #include "stage/initial_subspaces.h"
 #include "stage/initial_weights.h"
+#include "stage/run_inputs.h"
 #include "stage/transformers_config.h"
 
 namespace farpipe {
@@ -73,6 +74,7 @@ void AdoptEndOfDocumentToken(Config& config) try {
 }  // namespace
 
 Config CompleteConfig(Config config, const RunDefinition* stored) {
+  SetDataCacheSize(config.data);
   if (stored == nullptr && !config.data.initial_weights.empty()) AdoptModelSettings(config);
   if (stored == nullptr) AdoptEndOfDocumentToken(config);
   ResolveDefinition(config, stored);

@@ -9,16 +9,19 @@
 #include "data/mixture_record.h"
 #include "data/recorded_data.h"
 #include "stage/initial_weights.h"
+#include "stage/microbatch_reader.h"
 
 namespace farpipe {
 namespace {
 
 // A fork does not open the initial weights, but a worker that joins it records their tokenizer.
-std::filesystem::path FindCheckpointDirectory(const Config& config) {
-  const std::filesystem::path path = config.data.initial_weights;
-  std::error_code ignored;
-  if (config.definition.origin.initial_weights_digest.empty() || !exists(path, ignored)) return {};
-  return is_directory(path, ignored) ? path : path.parent_path();
+std::filesystem::path FindCheckpointDirectory(const Config& config) try {
+  std::filesystem::path path = config.data.initial_weights;
+  if (config.definition.origin.initial_weights_digest.empty() || path.empty()) return {};
+  if (IsDataDirectory(path)) return path;
+  return DataPathExists(path) ? path.parent_path() : std::filesystem::path();
+} catch (const RemoteReadError&) {
+  return {};  // A new run has listed the bucket before, and a stored one does not need it.
 }
 
 // A start opens its data more than once.
@@ -31,7 +34,9 @@ void LogOnce(const std::string& line) {
 
 ExpectedData FindExpectedData(const Config& config, const std::filesystem::path& record_directory,
                               const PeerData& peers) {
-  ExpectedData expected{peers.file_lists};
+  ExpectedData expected{.file_lists = peers.file_lists,
+                        .peer_inputs = peers.inputs,
+                        .max_download_bytes = peers.max_download_bytes};
   std::map<Digest, Mixture> used_data;
   if (!record_directory.empty()) {
     std::ranges::move(
@@ -77,14 +82,15 @@ RunInputs OpenConfiguredInputs(const Config& config, const std::filesystem::path
                                bool is_existing_run, const ExpectedData& expected) {
   const DataConfig& data = config.data;
   if (data.train.empty()) throw Error("data.train must name at least one shard");
+  SetDataCacheSize(data);
   const std::filesystem::path checkpoint_directory = FindCheckpointDirectory(config);
   RunLineage lineage = GetLineage(config.history);
   lineage.lacks_checkpoint =
       checkpoint_directory.empty() && !config.definition.origin.initial_weights_digest.empty();
-  auto [dataset, notes, mismatch] =
-      OpenRecordedData({data.train, data.validation, data.train_weights, record_directory,
-                        checkpoint_directory, lineage, is_existing_run},
-                       GetSamplingSettings(config.definition), expected);
+  auto [dataset, notes, mismatch] = OpenRecordedData(
+      {data.train, data.validation, data.train_weights, record_directory, checkpoint_directory,
+       lineage, is_existing_run, expected.peer_inputs, expected.max_download_bytes},
+      GetSamplingSettings(config.definition), expected);
   const TrainingSettings& training = config.definition.training;
   if (training.mask_documents) {
     const bool is_end_confirmed =
@@ -94,7 +100,18 @@ RunInputs OpenConfiguredInputs(const Config& config, const std::filesystem::path
     CheckDocumentDelimiters({training.start_of_document_token, training.end_of_document_token},
                             dataset.tokenizer(), is_end_confirmed);
   }
+  if (std::string text = DescribeMissingAnswers(config.definition, dataset); !text.empty()) {
+    // A fork from chats to plain text inherits the setting.
+    if (config.definition.origin.fork.step == 0 && !is_existing_run) throw Error("{}", text);
+    notes.push_back(std::move(text));
+  }
   RunInputs inputs = CreateRunInputs(config.definition, std::move(dataset));
+  if (training.assistant_only_loss && training.validation_microbatches > 0 && !is_existing_run &&
+      inputs.dataset->validation_token_count() > 0) {
+    // Refuses a validation without answers now, instead of at its first step.
+    MicrobatchReader(inputs.definition, inputs.dataset)
+        .ReadValidationMicrobatch(Microbatch(0), training.validation_microbatches);
+  }
   inputs.data = data;
   inputs.file_notes = std::move(notes);
   inputs.file_mismatch = std::move(mismatch);
@@ -117,17 +134,32 @@ RunInputs OpenInputs(const Config& config, const std::filesystem::path& record_d
                      bool is_existing_run, const ExpectedData& expected) {
   if (config.history.empty())
     return OpenConfiguredInputs(config, record_directory, is_existing_run, expected);
+  std::exception_ptr remote_error;
   try {
     return OpenForkInputs(config, record_directory, is_existing_run, expected);
-  } catch (const Error&) {
+  } catch (const Error& error) {
     if (config.history.back().data_overrides.empty()) throw;
+    if (dynamic_cast<const MissingIndexError*>(&error) != nullptr ||
+        dynamic_cast<const RemoteOutageError*>(&error) != nullptr) {
+      remote_error = std::current_exception();
+    }
   }
   Config with_fork_data = config;
   ApplyOverrides(with_fork_data, config.history.back().data_overrides);
-  return OpenForkInputs(with_fork_data, record_directory, is_existing_run, expected);
+  try {
+    return OpenForkInputs(with_fork_data, record_directory, is_existing_run, expected);
+  } catch (const Error&) {
+    // The command's data may still be the right one.
+    if (remote_error) std::rethrow_exception(remote_error);
+    throw;
+  }
 }
 
 }  // namespace
+
+void SetDataCacheSize(const DataConfig& data) {
+  GetRemoteCache().SetCapacity(int64_t{data.cache_mib} << 20);
+}
 
 RunLineage GetLineage(const RunHistory& history) {
   if (history.size() < 2) return {};
@@ -142,7 +174,9 @@ SamplingSettings GetSamplingSettings(const RunDefinition& definition) {
           .vocab_size = definition.model.vocab_size,
           .microbatch_size = definition.training.microbatch_size,
           .sequence_length = definition.training.sequence_length,
-          .mixture_start = definition.GetMixtureStart()};
+          .mixture_start = definition.GetMixtureStart(),
+          .sequences_per_step =
+              int64_t{definition.training.microbatches} * definition.training.microbatch_size};
 }
 
 RunInputs CreateRunInputs(RunDefinition definition, Dataset dataset) {

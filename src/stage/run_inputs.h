@@ -20,6 +20,9 @@ struct RunInputs {
   std::string file_mismatch;            // See SelectedData.
 };
 
+// Applies data.cache_mib to this process.
+void SetDataCacheSize(const DataConfig& data);
+
 SamplingSettings GetSamplingSettings(const RunDefinition& definition);
 
 RunInputs CreateRunInputs(RunDefinition definition, Dataset dataset);
@@ -39,6 +42,9 @@ struct PeerData {
   bool logs_notes = true;  // About ignored, changed and missing files.
   // Whether any run of the history has this data digest. May be null.
   std::function<bool(Digest)> is_history_data;
+  // For files in a bucket. See IndexSources.
+  std::shared_ptr<const InputRecord> inputs;
+  int64_t max_download_bytes = std::numeric_limits<int64_t>::max();
 };
 
 // Opens and checks the data of `config`. Throws Error, naming the setting or the file.

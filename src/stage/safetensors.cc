@@ -2,12 +2,13 @@
 
 #include <fcntl.h>
 
+#include <cerrno>
 #include <cmath>
 #include <cstring>
 #include <limits>
 #include <nlohmann/json.hpp>
 
-#include "base/text_file.h"
+#include "data/read_only_file.h"
 #include "kernels/bf16.h"
 #include "kernels/matrix.h"
 
@@ -49,7 +50,7 @@ StoredTensor FileTensor::ReadContent() const {
 }
 
 FileTensorMap OpenSafetensors(const std::filesystem::path& path) {
-  const auto file = std::make_shared<const ReadOnlyFile>(path, O_NONBLOCK);  // A FIFO would block.
+  const auto file = OpenDataFile(path);
   const auto file_size = static_cast<size_t>(file->size_bytes());
   HeaderSize header_size = std::numeric_limits<HeaderSize>::max();
   if (file_size >= sizeof(header_size)) {
@@ -76,26 +77,54 @@ FileTensorMap OpenSafetensors(const std::filesystem::path& path) {
   } catch (const nlohmann::json::exception& error) {
     throw Error("{}: its safetensors header is malformed: {}", file->name(), error.what());
   }
+  file->PrefetchContent();
   return tensors;
 }
 
-void WriteSafetensors(const std::filesystem::path& path, const TensorMap& tensors) {
+SafetensorsWriter::SafetensorsWriter(std::filesystem::path path, std::vector<Entry> entries)
+    : path_(std::move(path)), entries_(std::move(entries)) {
   nlohmann::json header = {{kMetadataKey, {{"format", "pt"}}}};
-  std::vector<std::string_view> parts(2);
   size_t offset = 0;
-  for (const auto& [name, tensor] : tensors) {
-    header[name] = {{"dtype", tensor.dtype},
-                    {"shape", tensor.shape},
-                    {"data_offsets", {offset, offset + tensor.bytes.size()}}};
-    offset += tensor.bytes.size();
-    parts.push_back(AsText(tensor.bytes.span()));
+  for (const Entry& entry : entries_) {
+    header[entry.name] = {{"dtype", entry.dtype},
+                          {"shape", entry.shape},
+                          {"data_offsets", {offset, offset + entry.size_bytes}}};
+    offset += entry.size_bytes;
   }
   std::string header_text = header.dump();
   header_text.resize(RoundUp(header_text.size(), sizeof(HeaderSize)), ' ');
   const HeaderSize header_size = header_text.size();
-  parts[0] = AsText(AsBytes(std::span(&header_size, 1)));
-  parts[1] = header_text;
-  WriteFileInPlace(path, parts);
+  file_.open(path_, std::ios::binary);
+  file_ << AsText(AsBytes(std::span(&header_size, 1))) << header_text;
+  ThrowIfFailed();
+}
+
+void SafetensorsWriter::AppendTensor(const std::string& name, ByteSpan bytes) {
+  const Entry& entry = entries_.at(written_count_++);
+  FARPIPE_CHECK(name == entry.name && bytes.size() == entry.size_bytes);
+  file_ << AsText(bytes);
+  ThrowIfFailed();
+}
+
+void SafetensorsWriter::Finish() {
+  FARPIPE_CHECK(written_count_ == entries_.size());
+  file_.close();
+  ThrowIfFailed();
+  ReadOnlyFile(path_).SyncContent();
+}
+
+void SafetensorsWriter::ThrowIfFailed() const {
+  if (!file_) throw Error("cannot write {}: {}", path_.string(), std::strerror(errno));
+}
+
+void WriteSafetensors(const std::filesystem::path& path, const TensorMap& tensors) {
+  std::vector<SafetensorsWriter::Entry> entries;
+  for (const auto& [name, tensor] : tensors) {
+    entries.push_back({name, tensor.dtype, tensor.shape, tensor.bytes.size()});
+  }
+  SafetensorsWriter writer(path, std::move(entries));
+  for (const auto& [name, tensor] : tensors) writer.AppendTensor(name, tensor.bytes.span());
+  writer.Finish();
 }
 
 void ReadFloats(const StoredTensor& tensor, std::span<float> values) {

@@ -53,6 +53,25 @@ struct Parameter {
 };
 
 Parameter DescribeEmbedding(const RunDefinition& definition);
+// Those of StageContext::parameters whose rule is Muon, without their slots.
+std::vector<Parameter> ListMuonParameters(const RunDefinition& definition, Stage stage);
+
+// A step's total as the update reads it: the values of the sum, followed by those gradients that
+// stage/folded_sums.h computes from them.
+struct TotalLayout {
+  struct Tensor {
+    size_t offset;
+    size_t row_count;
+    size_t column_count;
+  };
+  std::vector<Tensor> tensors;  // By their index in the sum. A gradient has its parameter's shape.
+  size_t value_count = 0;
+
+  MatrixView<float> GetTensor(std::span<float> total, size_t index) const {
+    const Tensor& tensor = tensors[index];
+    return {&total[tensor.offset], tensor.row_count, tensor.column_count};
+  }
+};
 
 // Everything about one stage that follows from the run's definition.
 struct StageContext {
@@ -76,8 +95,9 @@ struct StageContext {
   size_t parameters_end_bytes = 0;  // In the state's encoding.
 
   // The parameters, then the owner's terms of `output_codec`, then the receiver's of `input_codec`,
-  // then the term of stage/attention_scores.h.
+  // then the terms of stage/attention_scores.h and of stage/folded_sums.h.
   std::shared_ptr<const SumLayout> sum_layout;
+  TotalLayout total_layout;
   size_t first_receiver_term = 0;
   size_t end_receiver_term = 0;
 

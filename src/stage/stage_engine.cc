@@ -1,10 +1,11 @@
-// The remaining methods of StageEngine are in stage_tasks.cc and stage_update.cc.
+// The remaining methods of StageEngine are in initial_state.cc, stage_tasks.cc and stage_update.cc.
 
 #include "stage/stage_engine.h"
 
 #include <algorithm>
 
 #include "stage/fixed_point_loss.h"
+#include "stage/microbatch_reader.h"
 #include "stage/stage_state.h"
 #include "stage/sum_encoding.h"
 
@@ -17,17 +18,17 @@ double ComputeValidationLoss(const RunDefinition& definition, int64_t loss_sum) 
 StageEngine::StageEngine(std::shared_ptr<const RunDefinition> definition, Digest run_id,
                          Stage stage, std::shared_ptr<const Dataset> dataset)
     : context_(std::make_shared<const StageContext>(std::move(definition), run_id, stage)),
-      dataset_(std::move(dataset)) {}
+      reader_(std::make_shared<const MicrobatchReader>(context_->definition, std::move(dataset))) {}
 
 StatePtr StageEngine::DecodeState(SharedBytes bytes, ThreadPool& pool) const {
   const ScopedFlushToZero flush_to_zero;
   return DecodeStageState(*context_, std::move(bytes), pool);
 }
 
-CodecPtr StageEngine::DecodeCodec(Step step, SharedBytes bytes) const {
+CodecPtr StageEngine::DecodeCodec(Step step, SharedBytes bytes, ThreadPool& pool) const {
   const ScopedFlushToZero flush_to_zero;
   FARPIPE_CHECK(context_->input_codec.has_value());
-  return context_->input_codec->DecodeVersion(step, std::move(bytes));
+  return context_->input_codec->DecodeVersion(step, std::move(bytes), pool);
 }
 
 void StageEngine::VerifyActivationMessage(const StatePtr& state, Step step, Microbatch microbatch,

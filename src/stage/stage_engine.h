@@ -18,7 +18,8 @@ namespace farpipe {
 class Activations;  // What one microbatch's forward pass keeps. Pins the state and codec it used.
 class Dataset;
 class GradientSum;  // The integer sums of a set of microbatches of one step.
-class StageState;   // One stage's immutable state after one step.
+class MicrobatchReader;
+class StageState;  // One stage's immutable state after one step.
 class ThreadPool;
 struct RunDefinition;
 struct StageContext;
@@ -76,7 +77,7 @@ class StageEngine {
   // is not orthonormal.
   StatePtr DecodeState(SharedBytes bytes, ThreadPool& pool) const;
   // Decodes the previous stage's GetCodecBytes for `step`. Throws RefusalError.
-  CodecPtr DecodeCodec(Step step, SharedBytes bytes) const;
+  CodecPtr DecodeCodec(Step step, SharedBytes bytes, ThreadPool& pool) const;
 
   ForwardResult RunForward(const StatePtr& state, Step step, Microbatch microbatch,
                            const StageInput& input, ThreadPool& pool) const;
@@ -96,8 +97,10 @@ class StageEngine {
   Digest RunWeightGradient(Activations& activations, GradientSum* sum, int sign,
                            ThreadPool& pool) const;
   // The forward pass of one validation microbatch, with the weights after the step of `state`.
+  // A positive `microbatch_count` replaces training.validation_microbatches.
   ValidationResult RunValidation(const StatePtr& state, Microbatch microbatch,
-                                 const StageInput& input, ThreadPool& pool) const;
+                                 const StageInput& input, ThreadPool& pool,
+                                 int microbatch_count = 0) const;
 
   std::shared_ptr<GradientSum> CreateSum(Step step) const;
   // A lossless encoding that names its step and its set of microbatches. `compact` spends CPU time
@@ -122,7 +125,7 @@ class StageEngine {
 
  private:
   std::shared_ptr<const StageContext> context_;
-  std::shared_ptr<const Dataset> dataset_;
+  std::shared_ptr<const MicrobatchReader> reader_;
 };
 
 }  // namespace farpipe

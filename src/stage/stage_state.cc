@@ -9,6 +9,7 @@
 
 #include "config/config.h"
 #include "stage/shared_buffer.h"
+#include "stage/stage_folds.h"
 #include "stage/state_conversion.h"
 #include "stage/state_format.h"
 
@@ -45,6 +46,15 @@ void CheckStoredDefinition(const StageContext& context, ByteSpan state_bytes) {
   }
 }
 
+std::vector<std::span<const float>> ListModelValues(const StageContext& context,
+                                                    ByteSpan state_bytes, Slot slot) {
+  std::vector<std::span<const float>> tensors;
+  for (size_t index = 0; index < context.model_tensor_count; ++index) {
+    tensors.push_back(context.parameters[index].GetSlot(state_bytes, slot));
+  }
+  return tensors;
+}
+
 }  // namespace
 
 const StateInfo& GetStateInfo(const StageState& state) { return state.info; }
@@ -67,18 +77,30 @@ std::shared_ptr<const StageModel> ModelCache::GetModel(const StageContext& conte
                                                        ThreadPool& pool) {
   const std::unique_lock lock = pool.RunTasksUntilLocked(mutex_);
   if (!model_) {
-    std::vector<std::span<const float>> tensors;
-    for (size_t index = 0; index < context.model_tensor_count; ++index) {
-      tensors.push_back(context.parameters[index].GetSlot(state_bytes, slot));
-    }
-    model_ = std::make_shared<const StageModel>(context.shape, tensors, pool);
+    model_ = std::make_shared<const StageModel>(context.shape,
+                                                ListModelValues(context, state_bytes, slot), pool);
   }
   return model_;
+}
+
+std::shared_ptr<const StageFolds> ModelCache::GetFolds(const StageContext& context,
+                                                       ByteSpan state_bytes, Slot slot,
+                                                       const CodecPtr& input_version,
+                                                       const CodecPtr& output_version,
+                                                       ThreadPool& pool) {
+  const std::unique_lock lock = pool.RunTasksUntilLocked(mutex_);
+  if (!folds_ || !folds_->UsesVersions(input_version, output_version)) {
+    const StageParameters parameters(context.shape, ListModelValues(context, state_bytes, slot));
+    folds_ = std::make_shared<const StageFolds>(context, parameters, input_version, output_version,
+                                                pool);
+  }
+  return folds_;
 }
 
 void ModelCache::Release() {
   const std::lock_guard lock(mutex_);
   model_.reset();
+  folds_.reset();
 }
 
 StateBuilder::StateBuilder(const StageContext& context, CodecStatePtr codec_state,
@@ -103,7 +125,9 @@ std::shared_ptr<StageState> StateBuilder::Finish(StateInfo info) && {
   info.stage = context_.stage;
   if (codec_state_) {
     const auto& codec_metrics = GetCodecMetrics(*codec_state_);
-    info.metrics.insert(codec_metrics.begin(), codec_metrics.end());
+    std::map<std::string, double> metrics = *info.metrics;
+    metrics.insert(codec_metrics.begin(), codec_metrics.end());
+    info.metrics = StateMetrics(std::move(metrics));
   }
   info.digest = WriteStateHeader(info, buffer_.span());
 
@@ -131,6 +155,13 @@ StatePtr DecodeStageState(const StageContext& context, SharedBytes bytes, Thread
         std::make_shared<const RunDefinition>(ReadStateDefinition(bytes.span())), context.run_id,
         context.stage);
     FARPIPE_CHECK(Step(parent_context.definition->origin.fork.step) < fork_step);
+    if (parent_context.definition->model.layers_per_stage !=
+        context.definition->model.layers_per_stage) {
+      throw Error(
+          "cannot recompute step {}, at which `farpipe fork --output` moved layers between the "
+          "stages; repeat that command",
+          fork_step + 1);
+    }
     return ConvertParentState(context, parent_context,
                               *DecodeStageState(parent_context, std::move(bytes), pool), pool);
   }

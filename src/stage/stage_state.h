@@ -9,6 +9,8 @@
 
 namespace farpipe {
 
+struct StageFolds;
+
 // One version of a stage's weights in the kernels' layouts, prepared on first use: a state that is
 // only saved or sent never needs it. Thread-safe.
 class ModelCache {
@@ -16,12 +18,17 @@ class ModelCache {
   // Every call must name the same values.
   std::shared_ptr<const StageModel> GetModel(const StageContext& context, ByteSpan state_bytes,
                                              Slot slot, ThreadPool& pool);
+  // The same for the folds with these codec versions. Only the latest ones are kept.
+  std::shared_ptr<const StageFolds> GetFolds(const StageContext& context, ByteSpan state_bytes,
+                                             Slot slot, const CodecPtr& input_version,
+                                             const CodecPtr& output_version, ThreadPool& pool);
   // Frees the model once its users are done. A later GetModel prepares it again.
   void Release();
 
  private:
   std::mutex mutex_;
   std::shared_ptr<const StageModel> model_;
+  std::shared_ptr<const StageFolds> folds_;
 };
 
 // The canonical encoding is the state's only copy of its tensors.

@@ -1,234 +1,231 @@
-// The methods of StageEngine that create a state.
+#include "stage/stage_update.h"
 
 #include <algorithm>
 #include <cmath>
 #include <numeric>
+#include <utility>
 
-#include "base/random.h"
 #include "stage/attention_scores.h"
 #include "stage/fixed_point_loss.h"
-#include "stage/initial_subspaces.h"
-#include "stage/initial_weights.h"
-#include "stage/stage_state.h"
+#include "stage/folded_sums.h"
 #include "stage/sum_encoding.h"
 
 namespace farpipe {
 namespace {
 
-constexpr uint64_t kInitializationPurpose = 0x696e6974;  // "init"
-
-// Keyed by the tensor's name, so that the initial model does not depend on the split into stages.
-void InitializeWeights(const StageContext& context, const Parameter& parameter,
-                       std::span<float> weights, ThreadPool& pool) {
+double ComputeClipScale(const StageContext& context, std::span<const double> square_sums) {
   const RunDefinition& definition = *context.definition;
-  const auto& initial_weights = definition.initial_weights;
-  if (initial_weights && initial_weights->ReadTensor(parameter.name, weights)) return;
-  if (parameter.name == GetAnchorTableName(context.stage)) {
-    if (definition.origin.adapts_initial_subspaces &&
-        ReadInitialAnchorTable(definition, context.stage,
-                               {weights.data(), parameter.row_count, parameter.column_count})) {
-      return;
-    }
-    Matrix<float> embedding(context.shape.vocab_size, context.shape.hidden_size);
-    InitializeWeights(context, DescribeEmbedding(definition), embedding.span(), pool);
-    return context.anchors->ProjectRows(embedding.view(), weights, pool);
-  }
-  const RandomStream random = {definition.training.seed, kInitializationPurpose,
-                               ComputeDigest(AsBytes(parameter.name)).low};
-  pool.ParallelForRanges(weights.size(), kElementRangeSize, [&](size_t begin, size_t end) {
-    for (size_t index = begin; index < end; ++index) {
-      weights[index] =
-          parameter.initial_mean + parameter.initial_deviation * random.GetNormal(index);
-    }
-  });
+  const size_t group_count = definition.GetStageCount() * context.sum_layout->GetSegmentCount();
+  const double limit = definition.optimizer.clip_norm / std::sqrt(group_count);
+  const double norm = std::sqrt(std::accumulate(square_sums.begin(), square_sums.end(), 0.0));
+  return limit > 0 && norm > limit ? limit / norm : 1;
 }
 
-CodecStatePtr CreateInitialCodecState(const StageContext& context, ThreadPool& pool) {
-  if (!context.output_codec) return nullptr;
-  const auto& initial_weights = context.definition->initial_weights;
-  const int rank = context.output_codec->layout().rank;
-  // The codec's state has the projector before its rounding.
-  const SharedBytes state =
-      initial_weights ? initial_weights->GetCodecState(context.stage, rank) : SharedBytes();
-  if (state.empty() && context.definition->origin.adapts_initial_subspaces) {
-    Matrix<float> projector = ReadInitialProjector(*context.definition, context.stage, rank, pool);
-    if (projector.row_count() > 0)
-      return context.output_codec->CreateInitialState(pool, std::move(projector));
-  }
-  return context.output_codec->CreateInitialState(pool, state.span());
-}
-
-void CopySlot(std::span<const float> source, std::span<float> destination) {
-  std::copy_n(source.begin(), destination.size(), destination.begin());
-}
-
-// The total gradient and codec terms of one step.
-class StepTotal {
- public:
-  StepTotal(const SumLayout& layout, Buffer<float> values)
-      : layout_(layout), values_(std::move(values)) {}
-
-  MatrixView<float> GetTensor(size_t index) {
-    const SummedTensor& tensor = layout_.tensors()[index];
-    return {&values_[layout_.GetRowOffset(tensor.first_row)], tensor.row_count,
-            tensor.column_count};
-  }
-
-  Terms CopyTerms(size_t first_index, size_t end_index) {
-    Terms terms;
-    for (size_t index = first_index; index < end_index; ++index) {
-      const MatrixView<float> term = GetTensor(index);
-      terms.emplace_back(term.data, term.GetRow(term.row_count));
-    }
-    return terms;
-  }
-
-  double ComputeNorm(size_t tensor_count, ThreadPool& pool) {
-    std::vector<double> square_sums(tensor_count);
-    pool.ParallelFor(tensor_count, [&](size_t index) {
-      const MatrixView<float> tensor = GetTensor(index);
-      square_sums[index] = ComputeSquareSum({tensor.data, tensor.GetRow(tensor.row_count)});
-    });
-    return std::sqrt(std::accumulate(square_sums.begin(), square_sums.end(), 0.0));
-  }
-
- private:
-  const SumLayout& layout_;
-  Buffer<float> values_;
-};
-
-double ComputeClipScale(const RunDefinition& definition, double gradient_norm) {
-  const double limit = definition.optimizer.clip_norm / std::sqrt(definition.GetStageCount());
-  return limit > 0 && gradient_norm > limit ? limit / gradient_norm : 1;
-}
-
-// Writes every parameter's slots, and returns the metrics.
-std::map<std::string, double> UpdateParameters(const StageContext& context,
-                                               const StageState& parent, double schedule_factor,
-                                               StepTotal& total, StateBuilder& builder,
-                                               ThreadPool& pool) {
-  const Step step = parent.info.step + 1;
-  const double gradient_norm = total.ComputeNorm(context.parameters.size(), pool);
-  std::vector<double> square_sums(context.parameters.size());
-  pool.ParallelForNested(square_sums.size(), [&](size_t index, ThreadPool& nested_pool) {
-    const Parameter& parameter = context.parameters[index];
-    const auto get_array = [&](Slot slot) {
-      return ArrayUpdate{parameter.GetSlot(parent.bytes.span(), slot),
-                         builder.GetSlot(parameter, slot)};
-    };
-    const ArrayUpdate weights = get_array(Slot::kWeights);
-    UpdateTensor(context.definition->optimizer,
-                 {.rule = parameter.rule,
-                  .step = step - parameter.moment_reset_step,
-                  .learning_rate = parameter.peak_learning_rate * schedule_factor,
-                  .weight_decay = parameter.weight_decay,
-                  .gradient_scale = ComputeClipScale(*context.definition, gradient_norm),
-                  .gradient = total.GetTensor(index),
-                  .weights = weights,
-                  .first_moment = get_array(Slot::kFirstMoment),
-                  .second_moment = get_array(Slot::kSecondMoment),
-                  .last_update = get_array(Slot::kLastUpdate)},
-                 nested_pool);
-    CopySlot(weights.before, builder.GetSlot(parameter, Slot::kPreviousWeights));
-    square_sums[index] = ComputeSquareSum(weights.after);
-  });
-  double weight_square_sum = 0;
-  for (size_t index = 0; index < square_sums.size(); ++index) {
-    weight_square_sum += square_sums[index];
-    if (!std::isfinite(weight_square_sum)) {
-      throw NonFiniteError(
-          "stage {}, step {}: the update of all microbatches makes the norm of {} non-finite",
-          context.stage, step, context.parameters[index].name);
-    }
-  }
-  return {{"gradient_norm", gradient_norm}, {"weight_norm", std::sqrt(weight_square_sum)}};
+std::span<const float> GetValues(MatrixView<float> tensor) {
+  return {tensor.data, tensor.GetRow(tensor.row_count)};
 }
 
 }  // namespace
 
-StatePtr StageEngine::CreateInitialState(ThreadPool& pool) const {
+StageUpdate::StageUpdate(const StageContext& context, StatePtr parent,
+                         std::span<const SharedBytes> sums, const SharedBytes& feedback,
+                         ThreadPool& pool, SumShard segment)
+    : context_(context),
+      parent_(std::move(parent)),
+      step_(parent_->info.step + 1),
+      schedule_factor_(ComputeScheduleFactor(context.definition->optimizer, step_,
+                                             context.definition->training.steps)),
+      decoded_begin_(context.parameters.size()),
+      updated_begin_(decoded_begin_),
+      gradient_square_sums_(context.parameters.size()),
+      clip_scales_(context.parameters.size()),
+      weight_square_sums_(context.parameters.size()) {
   const ScopedFlushToZero flush_to_zero;
-  const StageContext& context = *context_;
   const RunDefinition& definition = *context.definition;
-  if (definition.origin.fork.step > 0) {
-    throw Error(
-        "stage {} has no intact checkpoint of step {} or later, which this fork starts from",
-        context.stage, definition.origin.fork.step);
-  }
-  if (!definition.CanStartFrom(Step(0))) {
-    throw Error(
-        "stage {} has no checkpoint to continue from, and data.initial_weights does not name the "
-        "weights that the run started from",
-        context.stage);
-  }
-  StateBuilder builder(
-      context, CreateInitialCodecState(context, pool),
-      context.input_codec ? context.input_codec->EncodeFeedback(Step(0), {}) : Bytes());
-  for (const Parameter& parameter : context.parameters) {
-    const std::span<float> weights = builder.GetSlot(parameter, Slot::kWeights);
-    InitializeWeights(context, parameter, weights, pool);
-    CopySlot(weights, builder.GetSlot(parameter, Slot::kPreviousWeights));
-    for (const Slot slot : {Slot::kFirstMoment, Slot::kSecondMoment, Slot::kLastUpdate}) {
-      const std::span<float> values = builder.GetSlot(parameter, slot);
-      std::fill(values.begin(), values.end(), 0.0F);
-    }
-  }
-  return std::move(builder).Finish({});
-}
-
-StatePtr StageEngine::ApplyUpdate(const StatePtr& parent, std::span<const SharedBytes> sums,
-                                  const SharedBytes& feedback, ThreadPool& pool) const {
-  const ScopedFlushToZero flush_to_zero;
-  const StageContext& context = *context_;
-  const RunDefinition& definition = *context.definition;
-  const SumLayout& layout = *context.sum_layout;
-  const Step step = parent->info.step + 1;
-  const EncodedTotal encoded(layout, {context.run_id, context.stage, step}, sums, pool);
-  if (encoded.microbatches() != MicrobatchSet::CreateFull(definition.training.microbatches)) {
-    throw RefusalError(
-        "stage {}, step {}: the update needs exactly microbatches 0 to {}, but its "
-        "sums contain {} microbatches",
-        context.stage, step, definition.training.microbatches - 1, encoded.microbatches().size());
-  }
   // The parent stays until its successor commits, but only a repeated task needs these weights.
-  (definition.training.update_delay > 0 ? parent->previous_model_cache : parent->model_cache)
+  (definition.training.update_delay > 0 ? parent_->previous_model_cache : parent_->model_cache)
       ->Release();
-  Digest total_digest;
-  StepTotal total(layout, encoded.ConvertToFloats(pool, &total_digest));
-  const double schedule_factor =
-      ComputeScheduleFactor(definition.optimizer, step, definition.training.steps);
+  total_ = std::make_shared<Buffer<float>>(context.total_layout.value_count);
+  DecodeSegment(segment, sums, pool);
 
   CodecStatePtr codec_state;
   if (context.output_codec) {
     codec_state = context.output_codec->UpdateState(
-        *parent->codec_state,
-        total.CopyTerms(context.parameters.size(), context.first_receiver_term), feedback.span(),
+        *parent_->codec_state, CopyTerms(context.parameters.size(), context.first_receiver_term),
+        feedback.span(),
         definition.compression.projector_step * definition.optimizer.learning_rate *
-            schedule_factor,
+            schedule_factor_,
         pool);
   }
   Bytes own_feedback;
   if (context.input_codec) {
     own_feedback = context.input_codec->EncodeFeedback(
-        step, total.CopyTerms(context.first_receiver_term, context.end_receiver_term));
+        step_, CopyTerms(context.first_receiver_term, context.end_receiver_term));
   }
-  StateBuilder builder(context, std::move(codec_state), own_feedback);
-  auto metrics = UpdateParameters(context, *parent, schedule_factor, total, builder, pool);
-  if (context.HasAttentionScoreTerm()) {
-    AddAttentionScoreMetrics(definition, total.GetTensor(context.end_receiver_term)(0, 0),
-                             parent->info.metrics, metrics);
+  builder_.emplace(context, std::move(codec_state), own_feedback);
+}
+
+void StageUpdate::DecodeSegment(SumShard segment, std::span<const SharedBytes> sums,
+                                ThreadPool& pool) {
+  const ScopedFlushToZero flush_to_zero;
+  const SumLayout& layout = *context_.sum_layout;
+  const int microbatch_count = context_.definition->training.microbatches;
+  const EncodedTotal encoded(layout, {context_.run_id, context_.stage, step_}, sums, pool, segment);
+  if (encoded.microbatches() != MicrobatchSet::CreateFull(microbatch_count)) {
+    throw RefusalError(
+        "stage {}, step {}: the update needs exactly microbatches 0 to {}, but its "
+        "sums contain {} microbatches",
+        context_.stage, step_, microbatch_count - 1, encoded.microbatches().size());
   }
-  const ScalarSums& scalars = encoded.scalars();
-  const std::shared_ptr<StageState> state = std::move(builder).Finish(
-      {.step = step,
-       .parent_digest = parent->info.digest,
-       .input_boundary_digest = scalars.input_boundary_digest,
-       .output_boundary_digest = scalars.output_boundary_digest,
-       .loss = ComputeMeanLoss(scalars.loss, definition.training.microbatches),
-       .metrics = std::move(metrics)});
-  state->total_digest = total_digest;
-  if (definition.training.update_delay > 0) state->previous_model_cache = parent->model_cache;
+  total_digest_ = total_digest_ + encoded.ConvertToFloats(total_->span(), pool);
+  UnfoldTotal(context_, *parent_, total_->span(), pool, segment);
+  if (segment.HasScalars()) scalars_ = encoded.scalars();
+
+  const IndexRange parameters = GetParameterRange(segment);
+  FARPIPE_CHECK(parameters.end == decoded_begin_);
+  decoded_begin_ = parameters.begin;
+  pool.ParallelFor(parameters.size(), [&](size_t position) {
+    const size_t index = parameters[position];
+    gradient_square_sums_[index] = ComputeSquareSum(GetValues(GetTensor(index)));
+  });
+  for (size_t segment_index = 0; segment_index < layout.GetSegmentCount(); ++segment_index) {
+    if (!segment.Contains(layout.GetSegment(segment_index))) continue;
+    const IndexRange group = GetParameterRange(layout.GetSegment(segment_index));
+    std::ranges::fill(
+        std::span(clip_scales_).subspan(group.begin, group.size()),
+        ComputeClipScale(context_,
+                         std::span(gradient_square_sums_).subspan(group.begin, group.size())));
+  }
+}
+
+IndexRange StageUpdate::GetParameterRange(SumShard segment) const {
+  const IndexRange tensors = context_.sum_layout->GetTensorRange(segment);
+  return {tensors.begin, std::min(tensors.end, context_.parameters.size())};
+}
+
+MatrixView<float> StageUpdate::GetTensor(size_t index) {
+  return context_.total_layout.GetTensor(total_->span(), index);
+}
+
+Terms StageUpdate::CopyTerms(size_t first_index, size_t end_index) {
+  Terms terms;
+  for (size_t index = first_index; index < end_index; ++index) {
+    const std::span<const float> values = GetValues(GetTensor(index));
+    terms.emplace_back(values.begin(), values.end());
+  }
+  return terms;
+}
+
+TensorUpdate StageUpdate::DescribeTensorUpdate(size_t index) {
+  const Parameter& parameter = context_.parameters[index];
+  const auto get_array = [&](Slot slot) {
+    return ArrayUpdate{parameter.GetSlot(parent_->bytes.span(), slot),
+                       builder_->GetSlot(parameter, slot)};
+  };
+  return {.rule = parameter.rule,
+          .step = step_ - parameter.moment_reset_step,
+          .learning_rate = parameter.peak_learning_rate * schedule_factor_,
+          .weight_decay = parameter.weight_decay,
+          .gradient_scale = clip_scales_[index],
+          .gradient = GetTensor(index),
+          .weights = get_array(Slot::kWeights),
+          .first_moment = get_array(Slot::kFirstMoment),
+          .second_moment = get_array(Slot::kSecondMoment),
+          .last_update = get_array(Slot::kLastUpdate)};
+}
+
+void StageUpdate::FinishParameter(size_t index) {
+  const Parameter& parameter = context_.parameters[index];
+  const std::span<float> previous_weights = builder_->GetSlot(parameter, Slot::kPreviousWeights);
+  std::copy_n(parameter.GetSlot(parent_->bytes.span(), Slot::kWeights).begin(),
+              previous_weights.size(), previous_weights.begin());
+  weight_square_sums_[index] = ComputeSquareSum(builder_->GetSlot(parameter, Slot::kWeights));
+}
+
+void StageUpdate::UpdateParameters(ThreadPool& pool) {
+  const IndexRange parameters{decoded_begin_, std::exchange(updated_begin_, decoded_begin_)};
+  pool.ParallelForNested(parameters.size(), [&](size_t position, ThreadPool& nested_pool) {
+    const size_t index = parameters[position];
+    UpdateTensor(context_.definition->optimizer, DescribeTensorUpdate(index), nested_pool);
+    FinishParameter(index);
+  });
+}
+
+std::vector<MatrixInput> StageUpdate::PrepareMatrices(ThreadPool& pool) {
+  const OptimizerSettings& settings = context_.definition->optimizer;
+  std::vector<Digest> digests(context_.parameters.size());
+  pool.ParallelForNested(digests.size(), [&](size_t index, ThreadPool& nested_pool) {
+    const TensorUpdate update = DescribeTensorUpdate(index);
+    if (update.rule == UpdateRule::kMuon) {
+      ComputeMuonInput(settings, update, nested_pool);
+      digests[index] = ComputeDigest(AsBytes(GetValues(update.gradient)));
+    } else {
+      UpdateTensor(settings, update, nested_pool);
+      FinishParameter(index);
+    }
+  });
+  std::vector<MatrixInput> inputs;
+  for (size_t index = 0; index < digests.size(); ++index) {
+    if (context_.parameters[index].rule != UpdateRule::kMuon) continue;
+    matrix_parameters_.push_back(index);
+    inputs.push_back({total_, GetTensor(index), digests[index]});
+  }
+  return inputs;
+}
+
+void StageUpdate::ApplyDirection(size_t matrix_index, ByteSpan direction, ThreadPool& pool) {
+  const ScopedFlushToZero flush_to_zero;
+  const size_t index = matrix_parameters_.at(matrix_index);
+  TensorUpdate update = DescribeTensorUpdate(index);
+  Matrix<float> values(update.gradient.row_count, update.gradient.column_count);
+  DecodeDirection(direction, values.span(), pool);
+  update.gradient = values.view();
+  ApplyMuonDirection(update, pool);
+  FinishParameter(index);
+}
+
+double StageUpdate::ComputeWeightNorm() const {
+  double square_sum = 0;
+  for (size_t index = 0; index < weight_square_sums_.size(); ++index) {
+    square_sum += weight_square_sums_[index];
+    if (!std::isfinite(square_sum)) {
+      throw NonFiniteError(
+          "stage {}, step {}: the update of all microbatches makes the norm of {} non-finite",
+          context_.stage, step_, context_.parameters[index].name);
+    }
+  }
+  return std::sqrt(square_sum);
+}
+
+StatePtr StageUpdate::Finish() && {
+  const ScopedFlushToZero flush_to_zero;
+  const RunDefinition& definition = *context_.definition;
+  FARPIPE_CHECK(decoded_begin_ == 0);
+  const double gradient_norm =
+      std::sqrt(std::accumulate(gradient_square_sums_.begin(), gradient_square_sums_.end(), 0.0));
+  std::map<std::string, double> metrics{{"gradient_norm", gradient_norm},
+                                        {"weight_norm", ComputeWeightNorm()}};
+  if (context_.HasAttentionScoreTerm()) {
+    AddAttentionScoreMetrics(definition, GetTensor(context_.end_receiver_term)(0, 0),
+                             *parent_->info.metrics, metrics);
+  }
+  const std::shared_ptr<StageState> state = std::move(*builder_).Finish(
+      {.step = step_,
+       .parent_digest = parent_->info.digest,
+       .input_boundary_digest = scalars_.input_boundary_digest,
+       .output_boundary_digest = scalars_.output_boundary_digest,
+       .loss = ComputeMeanLoss(scalars_.loss, definition.training.microbatches),
+       .metrics = StateMetrics(std::move(metrics))});
+  state->total_digest = total_digest_;
+  if (definition.training.update_delay > 0) state->previous_model_cache = parent_->model_cache;
   return state;
+}
+
+StatePtr StageEngine::ApplyUpdate(const StatePtr& parent, std::span<const SharedBytes> sums,
+                                  const SharedBytes& feedback, ThreadPool& pool) const {
+  StageUpdate update(*context_, parent, sums, feedback, pool);
+  update.UpdateParameters(pool);
+  return std::move(update).Finish();
 }
 
 }  // namespace farpipe

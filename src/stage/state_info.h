@@ -9,8 +9,12 @@
 #include "base/digest.h"
 #include "base/fields.h"
 #include "base/ids.h"
+#include "base/shared_value.h"
 
 namespace farpipe {
+
+// Shared, because every report and leader round copies the StateInfo of each checkpoint.
+using StateMetrics = SharedValue<std::map<std::string, double>>;
 
 // Identifies one stage's state after one step. Every field but `digest` is stored in the state's
 // canonical encoding, so any holder of the bytes can issue the receipt.
@@ -27,7 +31,7 @@ struct StateInfo {
   double loss = 0;  // The step's mean training loss on the last stage, otherwise 0.
   // Diagnostics of the step, such as "gradient_norm" and, for the boundary after this stage,
   // "orthogonality_error", "retained_energy", "quantization_error" and "codebook_use".
-  std::map<std::string, double> metrics;
+  StateMetrics metrics;
   FARPIPE_FIELDS(run_id, stage, step, digest, parent_digest, input_boundary_digest,
                  output_boundary_digest, loss, metrics)
   bool operator==(const StateInfo&) const = default;

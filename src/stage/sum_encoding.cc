@@ -1,8 +1,10 @@
 #include "stage/sum_encoding.h"
 
 #include <algorithm>
+#include <array>
 #include <atomic>
 #include <cstring>
+#include <numeric>
 #include <utility>
 
 #include "base/serialize.h"
@@ -14,7 +16,7 @@
 namespace farpipe {
 namespace {
 
-constexpr uint32_t kFormatVersion = 2;
+constexpr uint32_t kFormatVersion = 3;
 
 // An encoded sum is this prefix, the SumHeader in MessagePack, and the blocks.
 struct SumPrefix {
@@ -36,7 +38,7 @@ struct SumHeader {
 };
 
 uint64_t GetLossTerm(SumShard shard, const ScalarSums& scalars) {
-  return shard.index == 0 ? static_cast<uint64_t>(scalars.loss) : 0;
+  return shard.HasScalars() ? static_cast<uint64_t>(scalars.loss) : 0;
 }
 
 Buffer<int64_t> DecodeBlock(const SumLayout& layout, size_t block,
@@ -51,11 +53,11 @@ Buffer<int64_t> DecodeBlock(const SumLayout& layout, size_t block,
 SharedBytes AssembleSum(const SumLayout& layout, SumHeader header,
                         const std::atomic<uint64_t>& value_checksum,
                         FunctionRef<Bytes(size_t)> encode_block, ThreadPool& pool) {
-  if (header.shard.index != 0) header.scalars = {};
-  std::vector<Bytes> blocks(header.shard.CountBlocks(layout.GetBlockCount()));
-  pool.ParallelFor(blocks.size(), [&](size_t position) {
-    blocks[position] = encode_block(header.shard.GetBlock(position));
-  });
+  if (!header.shard.HasScalars()) header.scalars = {};
+  const IndexRange range = layout.GetBlockRange(header.shard);
+  std::vector<Bytes> blocks(range.size());
+  pool.ParallelFor(blocks.size(),
+                   [&](size_t position) { blocks[position] = encode_block(range[position]); });
   header.value_checksum = value_checksum;
   std::vector<size_t> block_offsets = {0};
   for (const Bytes& block : blocks) {
@@ -109,8 +111,8 @@ void CheckHeader(const SumHeader& header, const SumIdentity& identity, const Sum
         identity.run_id.ToHex(), identity.stage, identity.step, header.identity.run_id.ToHex(),
         header.identity.stage, header.identity.step);
   }
-  if (!header.shard.IsValid() ||
-      header.block_sizes_bytes.size() != header.shard.CountBlocks(layout.GetBlockCount())) {
+  if (!layout.HasShard(header.shard) ||
+      header.block_sizes_bytes.size() != layout.GetBlockRange(header.shard).size()) {
     throw RefusalError("shard {} of {} of a gradient sum of {} blocks cannot have {} blocks",
                        header.shard.index, header.shard.count, layout.GetBlockCount(),
                        header.block_sizes_bytes.size());
@@ -134,8 +136,9 @@ void VerifySumValues(const SumLayout& layout, const SumIdentity& identity, ByteS
   const SumHeader header = ParseSum(bytes, blocks);
   CheckHeader(header, identity, layout);
   std::atomic<uint64_t> value_checksum = GetLossTerm(header.shard, header.scalars);
+  const IndexRange range = layout.GetBlockRange(header.shard);
   pool.ParallelFor(blocks.size(), [&](size_t position) {
-    const size_t block = header.shard.GetBlock(position);
+    const size_t block = range[position];
     const Buffer<int64_t> values = DecodeBlock(layout, block, {&blocks[position], 1});
     value_checksum += AddValues(values.span());
     const Bytes encoded = EncodeSumBlock(layout, block, values.span(), true);
@@ -169,7 +172,11 @@ SharedBytes EncodeGradientSum(const SumLayout& layout, const SumIdentity& identi
 
 EncodedTotal::EncodedTotal(const SumLayout& layout, const SumIdentity& identity,
                            std::span<const SharedBytes> sums, ThreadPool& pool, SumShard shard)
-    : layout_(layout), identity_(identity), shard_(shard), terms_(layout.GetBlockCount()) {
+    : layout_(layout),
+      identity_(identity),
+      shard_(shard),
+      blocks_(layout.GetBlockRange(shard)),
+      terms_(layout.GetBlockCount()) {
   std::vector<SumHeader> headers(sums.size());
   std::vector<std::vector<ByteSpan>> blocks(sums.size());
   pool.ParallelFor(sums.size(), [&](size_t index) {
@@ -180,8 +187,9 @@ EncodedTotal::EncodedTotal(const SumLayout& layout, const SumIdentity& identity,
     const SumHeader& header = headers[index];
     CheckHeader(header, identity, layout);
     sums_.push_back(sums[index].span());
+    const IndexRange range = layout.GetBlockRange(header.shard);
     for (size_t position = 0; position < blocks[index].size(); ++position) {
-      const size_t block = header.shard.GetBlock(position);
+      const size_t block = range[position];
       if (block_sets[block].Intersects(header.microbatches)) {
         throw RefusalError("two gradient sums of stage {}, step {} contain the same microbatch",
                            identity.stage, identity.step);
@@ -191,11 +199,11 @@ EncodedTotal::EncodedTotal(const SumLayout& layout, const SumIdentity& identity,
     }
     microbatches_.InsertAll(header.microbatches);
     value_checksum_ += header.value_checksum;
-    has_other_blocks_ |= shard != SumShard() && header.shard != shard;
-    if (header.shard.index == 0) scalars_.Add(header.scalars, 1);
+    has_other_blocks_ |= !shard.Contains(header.shard);
+    if (header.shard.HasScalars()) scalars_.Add(header.scalars, 1);
   }
   for (size_t block = 0; block < block_sets.size(); ++block) {
-    if (shard.ContainsBlock(block) && block_sets[block] != microbatches_) {
+    if (blocks_.Contains(block) && block_sets[block] != microbatches_) {
       throw RefusalError(
           "the gradient sums of stage {}, step {} have block {} of only {} of their {} "
           "microbatches",
@@ -235,7 +243,7 @@ SharedBytes EncodedTotal::Encode(bool compact, ThreadPool& pool) const {
   // A new checksum for a part of the terms must not hide that they are wrong.
   if (has_other_blocks_) {
     pool.ParallelFor(terms_.size(), [&](size_t block) {
-      if (shard_.ContainsBlock(block)) return;
+      if (blocks_.Contains(block) || terms_[block].empty()) return;
       value_sum += AddValues(DecodeBlock(layout_, block, terms_[block]).span());
     });
   }
@@ -243,22 +251,25 @@ SharedBytes EncodedTotal::Encode(bool compact, ThreadPool& pool) const {
   return sum;
 }
 
-Buffer<float> EncodedTotal::ConvertToFloats(ThreadPool& pool, Digest* digest) const {
-  FARPIPE_CHECK(shard_ == SumShard());
-  Buffer<float> values(layout_.GetValueCount());
-  std::vector<Digest> block_digests(layout_.GetBlockCount());
+Digest EncodedTotal::ConvertToFloats(std::span<float> values, ThreadPool& pool) const {
+  FARPIPE_CHECK(shard_.count == 1);
+  if (has_other_blocks_) {
+    throw RefusalError("a gradient sum of stage {}, step {} has blocks outside segment {}",
+                       identity_.stage, identity_.step, shard_.segment_index);
+  }
+  std::vector<Digest> block_digests(blocks_.size());
   std::atomic<uint64_t> value_sum = 0;
-  pool.ParallelFor(layout_.GetBlockCount(), [&](size_t block) {
+  pool.ParallelFor(blocks_.size(), [&](size_t position) {
+    const size_t block = blocks_[position];
     Buffer<int64_t> sums = DecodeBlock(layout_, block, terms_[block]);
-    if (digest != nullptr) block_digests[block] = ComputeDigest(AsBytes(sums.span()));
+    const std::array digests{Digest{0, block}, ComputeDigest(AsBytes(sums.span()))};
+    block_digests[position] = ComputeDigest(AsBytes(std::span(digests)));
     value_sum += AddValues(sums.span());
     ConvertSums(sums.span(), &values[layout_.GetBlockOffset(block)]);
   });
   VerifyTotal(value_sum, pool);
-  if (digest != nullptr) {
-    *digest = ComputeDigest(AsBytes(std::span(block_digests))) + ComputeDigest(Serialize(scalars_));
-  }
-  return values;
+  return std::accumulate(block_digests.begin(), block_digests.end(),
+                         shard_.HasScalars() ? ComputeDigest(Serialize(scalars_)) : Digest());
 }
 
 }  // namespace farpipe

@@ -46,10 +46,10 @@ class EncodedTotal {
 
   // A block with a single term may keep its encoding.
   SharedBytes Encode(bool compact, ThreadPool& pool) const;
-  // Requires the whole sum. Returns all tensors, at the offsets of the layout. `digest`, unless it
-  // is null, receives a hash of the total's integers, which does not depend on how they were
-  // grouped or encoded.
-  Buffer<float> ConvertToFloats(ThreadPool& pool, Digest* digest = nullptr) const;
+  // Requires the whole sum or a whole segment, and no term with other blocks. Writes its tensors to
+  // `values`, at the offsets of the layout. Returns a hash of its integers, which does not depend
+  // on how they were grouped or encoded. Those of the segments add up to that of the whole sum.
+  Digest ConvertToFloats(std::span<float> values, ThreadPool& pool) const;
 
  private:
   // `value_sum` is that of all decoded blocks.
@@ -58,6 +58,7 @@ class EncodedTotal {
   const SumLayout& layout_;
   SumIdentity identity_;
   SumShard shard_;
+  IndexRange blocks_;  // Of `shard_`.
   std::vector<ByteSpan> sums_;
   MicrobatchSet microbatches_;
   ScalarSums scalars_;

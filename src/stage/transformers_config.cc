@@ -7,6 +7,8 @@
 
 #include "base/error.h"
 #include "base/text_file.h"
+#include "data/data_file.h"
+#include "data/local_directory.h"
 
 namespace farpipe {
 namespace {
@@ -183,13 +185,7 @@ Json DescribeRopeScaling(const RopeScaling& scaling) {
           {"original_max_position_embeddings", scaling.original_length}};
 }
 
-}  // namespace
-
-std::optional<TransformersConfig> ReadTransformersConfig(
-    const std::filesystem::path& weights_path) {
-  const std::filesystem::path path =
-      (std::filesystem::is_directory(weights_path) ? weights_path : weights_path.parent_path()) /
-      "config.json";
+std::optional<TransformersConfig> ReadConfigFile(const std::filesystem::path& path) {
   // A dangling link, as in an incomplete download, is an error and not an absent file.
   if (!std::filesystem::exists(std::filesystem::symlink_status(path))) return std::nullopt;
   const std::string text = ReadTextFile(path, kMaxConfigBytes);
@@ -205,6 +201,19 @@ std::optional<TransformersConfig> ReadTransformersConfig(
   } catch (const Error& error) {
     throw Error("{}: {}", path.string(), error.what());
   }
+}
+
+}  // namespace
+
+std::optional<TransformersConfig> ReadTransformersConfig(
+    const std::filesystem::path& weights_path) {
+  std::optional<TransformersConfig> config;
+  ReadLocalDirectory(IsDataDirectory(weights_path) ? weights_path : weights_path.parent_path(),
+                     [&](const LocalDirectory& local) {
+                       config = ReadConfigFile(local.path() / "config.json");
+                       if (config) config->path = local.RestoreNames(config->path);
+                     });
+  return config;
 }
 
 void CheckSameModel(const TransformersConfig& config, const RunDefinition& definition) {
@@ -224,6 +233,7 @@ void CheckSameModel(const TransformersConfig& config, const RunDefinition& defin
   if (definition.model.GetKeyValueHeadCount() % config.model.GetKeyValueHeadCount() == 0) {
     actual.erase("num_key_value_heads");
   }
+  if (definition.model.vocab_size > config.model.vocab_size) actual.erase("vocab_size");
   const Json expected = DescribeModel(definition.model);
   for (const auto& entry : actual.items()) {
     if (entry.value() == expected.at(entry.key())) continue;

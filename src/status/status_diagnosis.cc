@@ -63,7 +63,8 @@ void AddWorkerAlerts(const Json& worker, const Sites& sites, Json& alerts) {
     AddAlert(alerts, "worker_unreachable", name,
              fmt::format("worker {}{}{} is unreachable{}{}", name, address.empty() ? "" : " at ",
                          address, error.empty() ? "" : ": ", error),
-             "Check that its process runs and is not paused, and that its port is open.");
+             "Check that its process runs and is not paused, and that its port is open. "
+             "If its machine is gone, run `farpipe forget`.");
   } else if (worker.at("state") == "excluded") {
     AddAlert(alerts, "worker_excluded", name, fmt::format("worker {} is excluded: {}", name, error),
              "Replace its machine.");
@@ -176,6 +177,29 @@ void AddHistoryAlerts(const Json& status, Json& alerts) {
   }
 }
 
+void AddArchiveAlerts(const Json& status, Json& alerts) {
+  const Json archive = status.value("archive", Json());
+  if (archive.is_null()) return;
+  if (const std::string error = archive.at("error"); !error.empty()) {
+    AddAlert(
+        alerts, "archive_error", "",
+        fmt::format("worker {} cannot update the archive: {}", status.value("reporter", ""), error),
+        "Training continues, and the uploads resume by themselves once the cause is gone.");
+  }
+  if (archive.at("is_behind")) {
+    AddAlert(alerts, "archive_behind", "",
+             fmt::format("the archive is at step {}, but the newest snapshot is step {}",
+                         archive.value("newest_step", int64_t{0}),
+                         archive.value("snapshot_step", int64_t{0})),
+             "Look for archive errors in the workers' logs. If the uploads are only slow, raise "
+             "checkpoint.snapshot_every.");
+  }
+  if (const std::string error = archive.at("command_error"); !error.empty()) {
+    AddAlert(alerts, "archive_command", "", error,
+             fmt::format("Its output is in the log of worker {}.", status.value("reporter", "")));
+  }
+}
+
 void AddRivalAlerts(const Json& status, Json& alerts) {
   const Json reports = status.value("rival_run_reports", Json::object());
   for (const auto& [run_id, report] : reports.items()) {
@@ -248,6 +272,7 @@ void AddDiagnosis(StatusDocument& status) {
              !stages.empty() && !stages.front().value("unmirrored_steps", Json::array()).empty()) {
     AddHistoryAlerts(status, alerts);
   }
+  AddArchiveAlerts(status, alerts);
   AddRivalAlerts(status, alerts);
   AddUnauditedCommitAlerts(status, alerts);
   AddCreepAlerts(status, alerts);

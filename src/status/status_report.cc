@@ -35,11 +35,16 @@ Json ConvertToJson(const std::vector<Step>& steps) {
 Json ConvertToJson(const StageStatus& stage) {
   Json holders = Json::object();
   for (const auto& [step, names] : stage.checkpoint_holders) holders[fmt::to_string(step)] = names;
+  Json standbys = Json::object();
+  for (const auto& [name, step] : stage.standby_steps) {
+    standbys[name] = step ? Json(step->value()) : Json();
+  }
   return {{"stage", stage.stage.value()},
           {"leader", stage.leader},
           {"waiting_for", stage.waiting_for},
           {"metrics", stage.metrics},
           {"checkpoint_holders", holders},
+          {"standbys", standbys},
           {"unmirrored_steps", ConvertToJson(stage.unmirrored_steps)},
           {"is_stale", stage.is_stale},
           {"has_single_copy", stage.has_single_copy},
@@ -69,6 +74,13 @@ Json ConvertToJson(const ReplicaStatus& replica) {
           {"microbatch_seconds", replica.microbatch_seconds},
           {"assigned_microbatches", replica.assigned_microbatches},
           {"finished_microbatches", replica.finished_microbatches}};
+}
+
+Json ConvertToJson(const SiteLoss& loss) {
+  return {{"site", loss.site},
+          {"is_survivable", loss.obstacle.empty()},
+          {"obstacle", loss.obstacle},
+          {"resume_step", loss.resume_step.value()}};
 }
 
 template <typename T>
@@ -122,6 +134,27 @@ Json DescribeForks(const std::vector<ForkSummary>& line) {
                      {"changes", run.changes}});
   }
   return forks;
+}
+
+Json DescribeArchive(const ArchiveStatus& archive) {
+  if (archive.location.empty()) return {};
+  Json steps = Json::array();
+  for (const auto& [run_index, step] : archive.steps) {
+    steps.push_back({{"run_index", run_index}, {"step", step.value()}});
+  }
+  return {{"location", archive.location},
+          {"is_off_site", archive.is_off_site},
+          {"is_listed", archive.is_listed},
+          {"has_record", archive.has_record},
+          {"newest_step", archive.newest_step.value()},
+          {"snapshot_step", archive.snapshot_step.value()},
+          {"is_behind", archive.is_behind},
+          {"steps", steps},
+          {"missing_permanent_steps",
+           ConvertToJson(std::vector<Step>(archive.missing_permanent_steps.begin(),
+                                           archive.missing_permanent_steps.end()))},
+          {"error", archive.error},
+          {"command_error", archive.command_error}};
 }
 
 Json DescribeLinks(const std::vector<LinkStatus>& links) {
@@ -214,13 +247,16 @@ StatusDocument CreateStatusDocument(const StatusReport& report) {
       {"step_seconds", ConvertToJson(report.step_seconds)},
       {"tokens_per_second", ConvertToJson(report.GetTokensPerSecond())},
       {"stages", ConvertToJson(run.stages)},
+      {"site_losses", ConvertToJson(run.site_losses)},
+      {"archive", DescribeArchive(report.archive)},
       {"unmirrored_abandoned_pins", run.unmirrored_abandoned_pins},
       {"lost_abandoned_pins", run.lost_abandoned_pins},
       {"unaudited_exclusions", run.unaudited_exclusions},
       {"boundaries", DescribeBoundaries(report)},
       {"links", DescribeLinks(run.links)},
       {"relayed_links", DescribeRelayedLinks(run)},
-      {"workers", ConvertToJson(run.workers)}};
+      {"workers", ConvertToJson(run.workers)},
+      {"departed_workers", ConvertToJson(run.departed_workers)}};
   for (Json& worker : status.at("workers")) {
     const auto found = run.conditions.find(worker.at("name"));
     const auto condition = found != run.conditions.end() ? found->second : WorkerCondition();

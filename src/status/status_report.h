@@ -4,6 +4,7 @@
 #include <optional>
 #include <string>
 
+#include "archive/archive_status.h"
 #include "config/config.h"
 #include "protocol/status.h"
 #include "status/fork_summary.h"
@@ -38,9 +39,10 @@ struct StatusReport {
   std::vector<ForkSummary> line;                          // Empty unless the run is a fork.
   std::map<WorkerName, ConflictingRun> conflicting_runs;  // By the workers recently met in them.
   std::string new_run_notice;  // One sentence if the run began at step 0 instead of resuming.
+  ArchiveStatus archive;
   FARPIPE_FIELDS(run, conflicting_runs, new_run_notice, tokens_per_step, uncompressed_message_bytes,
                  step_seconds, seconds_since_commit, is_overdue, last_validation, learning_rate,
-                 token_count, epoch_count, version, loss_creep, line, target_ratios)
+                 token_count, epoch_count, version, loss_creep, line, target_ratios, archive)
 
   // Sets the fields that follow from `config` and `run`.
   void FillFromConfig(const Config& config);

@@ -86,6 +86,19 @@ std::string FormatLastCommit(const Json& status) {
                      FormatNumber(status, "seconds_since_commit", ", {:.1f} s ago"));
 }
 
+std::string FormatArchive(const Json& archive) {
+  if (archive.is_null()) return "";
+  if (!archive.at("is_listed")) return archive.value("location", "") + " has not been read yet";
+  const int64_t step = archive.at("newest_step");
+  const std::vector<int64_t> missing_steps = archive.at("missing_permanent_steps");
+  return fmt::format("{} in {}{}", step > 0 ? fmt::format("step {}", step) : "no step",
+                     archive.value("location", ""),
+                     missing_steps.empty()
+                         ? ""
+                         : fmt::format("; the pin or origin at step {} is not there yet",
+                                       fmt::join(missing_steps, ", ")));
+}
+
 // Whether the reachable workers without a disk error host every stage.
 bool HasWorkingDiskForEveryStage(const Json& status) {
   std::set<int> stages;
@@ -171,9 +184,17 @@ std::string FormatStatus(const StatusDocument& status) {
                         FormatNumber(status, "epochs", ", {:.2f} epochs") +
                         FormatNumber(status, "learning_rate", ", learning rate {:.3g}")},
       {"Goodput:", FormatNumber(status, "tokens_per_second", "{:.0f} tokens/s")},
+      {"Archive:", FormatArchive(status.value("archive", Json()))},
       {"Waiting for:", status.at("waiting_for")}};
   for (const Json& stage : status.at("stages")) {
     rows.push_back({fmt::format("  stage {}:", stage.value("stage", 0)), stage.at("waiting_for")});
+  }
+  for (const Json& loss : status.value("site_losses", Json::array())) {
+    rows.push_back(
+        {fmt::format("Without {}:", loss.value("site", "")),
+         loss.at("is_survivable")
+             ? FormatNumber(loss, "resume_step", "the run would continue from step {:.0f}")
+             : "the run would stall, because " + loss.value("obstacle", "")});
   }
   for (const Json& fork : status.value("forks", Json::array())) {
     const std::vector<std::string> changes = fork.at("changes");

@@ -4,10 +4,13 @@
 #include <set>
 
 #include "base/serialize.h"
+#include "stage/shared_buffer.h"
 #include "store/retention_files.h"
 
 namespace farpipe {
 namespace {
+
+constexpr uint64_t kMinQueryBlockBytes = uint64_t{4} << 20;
 
 // A state has one name in every run that has it.
 std::filesystem::path FindCheckpointPath(const StoreReader& reader, const StateInfo& info) {
@@ -121,7 +124,15 @@ SharedBytes AnswerCheckpointQuery(const StoreReader& reader, const CheckpointQue
                                   const std::function<void()>& report_progress) {
   if (!query.state) return SharedBytes(Serialize(ReadInventory(reader)));
   const std::filesystem::path path = FindCheckpointPath(reader.SelectRun(), *query.state);
-  return ReadCheckpointFile(reader.file_system(), path, report_progress).state_bytes;
+  if (!query.offset)
+    return ReadCheckpointFile(reader.file_system(), path, report_progress).state_bytes;
+  CheckpointReader file(ReadCheckpointHeader(reader.file_system(), path));
+  const uint64_t size_bytes = file.header().state_size_bytes;
+  if (*query.offset >= size_bytes) return {};
+  const uint64_t block_bytes = std::max(kMinQueryBlockBytes, size_bytes / kMaxQueryBlockCount + 1);
+  Buffer<uint8_t> block(std::min(block_bytes, size_bytes - *query.offset));
+  file.ReadBlock(reader.file_system(), path, *query.offset, block.span(), report_progress);
+  return ShareBuffer(std::move(block));
 }
 
 }  // namespace farpipe

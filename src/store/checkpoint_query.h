@@ -15,8 +15,14 @@ namespace farpipe {
 
 struct CheckpointQuery {
   std::optional<StateInfo> state;  // Empty asks for the inventory.
-  FARPIPE_FIELDS(state)
+  // If set, the answer is the block of the state that begins here, and is not verified. It is empty
+  // at the end. A worker has no memory for a whole further state.
+  std::optional<uint64_t> offset;
+  FARPIPE_FIELDS(state, offset)
 };
+
+// A state has at most this many blocks. All but the last have one size.
+inline constexpr uint64_t kMaxQueryBlockCount = 32;
 
 // A commit in the log of the run with this index in the RunHistory.
 struct RunCommit {

@@ -21,12 +21,6 @@ uint64_t ReadFileSize(FileSystem& file_system, const std::filesystem::path& path
 
 }  // namespace
 
-uint64_t EstimateCheckpointBytes(const RetentionPolicy& policy, uint64_t state_size_bytes,
-                                 int64_t transient_step_count) {
-  const int64_t step_count = policy.GetMaxRetainedCount() + transient_step_count;
-  return std::min(step_count, policy.CountCheckpointSteps() + 1) * state_size_bytes;
-}
-
 uint64_t SumOwnAndCopiedStateBytes(std::vector<uint64_t> state_sizes_bytes, Stage stage) {
   const uint64_t own_bytes = std::exchange(state_sizes_bytes.at(stage.value()), 0);
   std::sort(state_sizes_bytes.rbegin(), state_sizes_bytes.rend());

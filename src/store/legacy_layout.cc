@@ -36,6 +36,7 @@ Digest ParseDigest(const Json& text) { return Digest::ParseHex(text.get<std::str
 RunHistory ParseForks(const Json& content) {
   RunHistory history;
   std::ranges::transform(content.at("runs"), std::back_inserter(history), ParseRunRecord);
+  for (size_t index = 1; index < history.size(); ++index) history[index].is_legacy_fork = true;
   ValidateHistory(history);
   return history;
 }

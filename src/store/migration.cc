@@ -116,6 +116,7 @@ class Migration {
                                    history_.back().run_id.ToHex());
       }
       if (history_[index].definition.empty()) history_[index] = stored[index];
+      history_[index].is_legacy_fork |= stored[index].is_legacy_fork;
     }
   }
 

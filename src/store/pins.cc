@@ -1,6 +1,21 @@
 #include "store/pins.h"
 
+#include <regex>
+
 namespace farpipe {
+
+std::string FormatPinName(const Pin& pin) {
+  return fmt::format("{}-{}-{:016x}{}", pin.step, pin.run_index, pin.tag,
+                     pin.is_removal ? ".removed" : "");
+}
+
+std::optional<Pin> ParsePinName(const std::string& name) {
+  static const std::regex kPattern(R"((\d{1,18})-(\d{1,9})-([0-9a-f]{16})(\.removed)?)");
+  std::smatch match;
+  if (!std::regex_match(name, match, kPattern)) return std::nullopt;
+  return Pin{std::stoll(match[1]), std::stoi(match[2]), std::stoull(match[3], nullptr, 16),
+             match[4].matched};
+}
 
 StepId IdentifyStep(const RunHistory& history, int run_index, Step step) {
   const bool is_known = run_index < std::ssize(history);

@@ -21,6 +21,10 @@ struct Pin {
 
 using PinSet = std::set<Pin>;
 
+// The name of an entry's empty file. Other names parse as nothing.
+std::string FormatPinName(const Pin& pin);
+std::optional<Pin> ParsePinName(const std::string& name);
+
 // The tag of the pins by which a migration keeps the checkpoints of earlier runs. It is equal on
 // all workers, so that one removal also covers a directory that migrates later. There may be
 // hundreds, of incomplete steps too, so they only prevent deletion: nothing mirrors or repairs

@@ -4,7 +4,6 @@
 #include <fmt/ranges.h>
 
 #include <optional>
-#include <regex>
 #include <sstream>
 
 #include "store/files.h"
@@ -16,19 +15,6 @@ namespace {
 
 constexpr const char* kCheckedPinsLabel = "pins";
 constexpr size_t kMaxTextBytes = size_t{16} << 20;
-
-std::string FormatPinName(const Pin& pin) {
-  return fmt::format("{}-{}-{:016x}{}", pin.step, pin.run_index, pin.tag,
-                     pin.is_removal ? ".removed" : "");
-}
-
-std::optional<Pin> ParsePinName(const std::string& name) {
-  static const std::regex kPattern(R"((\d{1,18})-(\d{1,9})-([0-9a-f]{16})(\.removed)?)");
-  std::smatch match;
-  if (!std::regex_match(name, match, kPattern)) return std::nullopt;
-  return Pin{std::stoll(match[1]), std::stoi(match[2]), std::stoull(match[3], nullptr, 16),
-             match[4].matched};
-}
 
 std::string FormatPolicy(const RetentionPolicy& policy) {
   return fmt::format("{} {} {} {} {} {}\n", policy.commit_every, policy.keep_last,

@@ -6,19 +6,28 @@
 
 #include "config/run_definition.h"
 #include "config/runtime_settings.h"
-#include "stage/stage_engine.h"
+#include "config/stage_flops.h"
+#include "stage/state_sizes.h"
 
 namespace farpipe {
 namespace {
 
-// A derived commit interval saves at most about this much of a stage's state per step
-// (journal/retention.md).
-constexpr uint64_t kMaxSavedBytesPerStep = uint64_t{96} << 20;
+// A derived commit interval is the shortest that saves at most this much of a stage's state per
+// step, or at most this much per operation of the stage (journal/retention.md).
+constexpr double kMaxSavedBytesPerStep = 96 << 20;
+constexpr double kMaxSavedBytesPerFlop = 2e-6;
 
 // The candidates divide the default checkpoint.snapshot_every, so snapshots cost no further save.
-int64_t DeriveCommitInterval(uint64_t state_size_bytes) {
-  for (const int64_t interval : {1, 2, 5, 10, 25, 50}) {
-    if (state_size_bytes <= interval * kMaxSavedBytesPerStep) return interval;
+int64_t DeriveCommitInterval(const RunDefinition& definition, uint64_t state_size_bytes) {
+  double stage_flops = 0;
+  for (int stage = 0; stage < definition.GetStageCount(); ++stage) {
+    stage_flops = std::max(stage_flops, CountStageFlops(definition, stage));
+  }
+  const double max_bytes_per_step =
+      std::max(kMaxSavedBytesPerStep,
+               kMaxSavedBytesPerFlop * stage_flops * definition.training.microbatches);
+  for (const int interval : {1, 2, 5, 10, 25, 50}) {
+    if (static_cast<double>(state_size_bytes) <= interval * max_bytes_per_step) return interval;
   }
   return 100;
 }
@@ -91,27 +100,26 @@ int64_t RetentionPolicy::GetMaxRetainedCount() const {
   const int64_t snapshot_count = final_step.value() / snapshot_every;
   const int64_t history_count =
       std::min<int64_t>(max_history_count, 2 * CountLevels(snapshot_count) + 1);
-  return keep_last + std::min(snapshot_count, keep_snapshots + history_count) +
+  // `keep_last` covers the final step.
+  const int64_t earlier_count = (final_step.value() - 1) / snapshot_every;
+  return keep_last + std::min(earlier_count, keep_snapshots + history_count) +
          std::ssize(origin_steps);
 }
 
 RetentionPolicy CreateRetentionPolicy(const RuntimeSettings& settings,
                                       const RunDefinition& definition, const RunHistory& history) {
-  const auto shared_definition = std::make_shared<const RunDefinition>(
-      history.empty() ? definition : ParseDefinition(history.back().definition));
-  uint64_t max_state_bytes = 1;
-  for (Stage stage; stage < Stage(definition.GetStageCount()); ++stage) {
-    const StageEngine engine(shared_definition, Digest(), stage, nullptr);
-    max_state_bytes = std::max<uint64_t>(max_state_bytes, engine.GetStateSizeBytes());
-  }
+  const RunDefinition current =
+      history.empty() ? definition : ParseDefinition(history.back().definition);
+  const uint64_t max_state_bytes = std::ranges::max(ListStateSizes(current));
   const uint64_t history_bytes = static_cast<uint64_t>(settings.history_mib) << 20;
-  return {.commit_every = settings.commit_every > 0 ? settings.commit_every
-                                                    : DeriveCommitInterval(max_state_bytes),
+  return {.commit_every = settings.commit_every > 0
+                              ? settings.commit_every
+                              : DeriveCommitInterval(current, max_state_bytes),
           .keep_last = settings.keep_last,
           .snapshot_every = settings.snapshot_every,
           .keep_snapshots = settings.keep_snapshots,
           .max_history_count = static_cast<int64_t>(history_bytes / max_state_bytes),
-          .final_step = Step(shared_definition->training.steps),
+          .final_step = Step(current.training.steps),
           .origin_steps = ListOriginSteps(history)};
 }
 

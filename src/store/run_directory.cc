@@ -7,6 +7,7 @@
 #include "store/legacy_layout.h"
 #include "store/legacy_mixture_check.h"
 #include "store/migration.h"
+#include "store/retention_files.h"
 #include "store/state_directories.h"
 #include "store/store_reader.h"
 #include "store/stored_record.h"
@@ -36,6 +37,30 @@ RunHistory ReadUnforkedHistory(FileSystem& file_system, const fs::path& director
   const std::optional<RunRecord> run = ReadLegacyRun(file_system, directory, /*is_verified=*/false);
   if (!run || (!runs.empty() && runs.front().run_id != run->run_id)) return {};
   return {*run};
+}
+
+// Pins the stored steps that must outlast the forks of `history` which the directory lacks: all
+// before a legacy fork, as a migration does, and those that a fork from the archive abandons. The
+// forks' records must be written afterwards, so that a crash repeats the call.
+void PinStepsBeforeMissedForks(FileSystem& file_system, const fs::path& directory,
+                               const RunHistory& history) {
+  int first_missing_index = 0;
+  for (const RunDirectory& run : ListRunDirectories(file_system, directory)) {
+    if (run.has_record_file) first_missing_index = run.run_index + 1;
+  }
+  if (first_missing_index == 0) return;
+  const StoreReader reader(file_system, directory, history);
+  PinSet pins;
+  for (int fork_index = first_missing_index; fork_index < std::ssize(history); ++fork_index) {
+    const RunRecord& fork = history[fork_index];
+    if (!fork.is_legacy_fork && !fork.is_from_archive) continue;
+    for (const auto& [run_index, step, path] : reader.ListAllCheckpointFiles()) {
+      if (run_index < fork_index && (fork.is_legacy_fork || !IsInLine(history, run_index, step))) {
+        pins.insert({step.value(), run_index, kMigratedPinTag});
+      }
+    }
+  }
+  RetentionFiles(reader).AddPins(pins);
 }
 
 void IgnoreDamage(const std::function<void()>& check) try {
@@ -116,6 +141,9 @@ void RecordRunHistory(FileSystem& file_system, const fs::path& directory,
     throw IncompatibilityError("{} conflicts with the fork {}, which has the same index",
                                run.path.string(), history[run.run_index].run_id.ToHex());
   }
+  // A backup of an earlier release may be beside the runs' directories, and its migration writes
+  // the records.
+  PinStepsBeforeMissedForks(file_system, path, history);
   MigrateDirectory(file_system, path, history);
   for (int index = 0; index < std::ssize(history); ++index) {
     if (!history[index].definition.empty()) WriteRunRecord(file_system, path, history, index);

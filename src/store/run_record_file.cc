@@ -30,16 +30,21 @@ Json FormatRecord(const RunHistory& history, int run_index) {
   for (const auto& [digest, weight] : run.mixture) {
     mixture.push_back({{"digest", digest.ToHex()}, {"weight", weight}});
   }
-  return {{"format_version", kRecordFormatVersion},
-          {"run_index", run_index},
-          {"run_id", run.run_id.ToHex()},
-          {"previous_run_id", run_index > 0 ? Json(history[run_index - 1].run_id.ToHex()) : Json()},
-          {"parent_index", run.parent_index},
-          {"fork_step", run.fork_step.value()},
-          {"data_digest", run.data_digest ? Json(run.data_digest->ToHex()) : Json()},
-          {"data_overrides", run.data_overrides},
-          {"mixture", mixture},
-          {"definition", run.definition}};
+  Json record = {
+      {"format_version", kRecordFormatVersion},
+      {"run_index", run_index},
+      {"run_id", run.run_id.ToHex()},
+      {"previous_run_id", run_index > 0 ? Json(history[run_index - 1].run_id.ToHex()) : Json()},
+      {"parent_index", run.parent_index},
+      {"fork_step", run.fork_step.value()},
+      {"data_digest", run.data_digest ? Json(run.data_digest->ToHex()) : Json()},
+      {"data_overrides", run.data_overrides},
+      {"mixture", mixture},
+      {"definition", run.definition}};
+  if (run.is_side_branch) record["is_side_branch"] = true;
+  if (run.is_legacy_fork) record["is_legacy_fork"] = true;
+  if (run.is_from_archive) record["is_from_archive"] = true;
+  return record;
 }
 
 // Returns nothing if the copy is missing, damaged, or the record of another run.
@@ -176,7 +181,10 @@ RunRecord ParseRunRecord(const Json& content) {
                 .definition = content.at("definition"),
                 .parent_index = content.at("parent_index"),
                 .fork_step = Step(content.at("fork_step").get<int64_t>()),
-                .data_overrides = content.at("data_overrides")};
+                .data_overrides = content.at("data_overrides"),
+                .is_side_branch = content.value("is_side_branch", false),
+                .is_legacy_fork = content.value("is_legacy_fork", false),
+                .is_from_archive = content.value("is_from_archive", false)};
   if (const Json& digest = content.at("data_digest"); !digest.is_null()) {
     run.data_digest = ParseDigest(digest);
   }

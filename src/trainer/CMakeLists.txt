@@ -1,1 +1,1 @@
-farpipe_add_library(trainer farpipe_fork)
+farpipe_add_library(trainer farpipe_fork farpipe_archive)

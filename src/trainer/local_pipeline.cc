@@ -143,9 +143,9 @@ CommitRecord LocalPipeline::ComputeStep() {
 
 std::vector<CodecPtr> LocalPipeline::DecodeCodecs(const std::vector<StatePtr>& states, Step step) {
   std::vector<CodecPtr> codecs(engines_.size());
-  ForEachStage([&](size_t stage, ThreadPool&) {
+  ForEachStage([&](size_t stage, ThreadPool& pool) {
     if (stage == 0) return;
-    codecs[stage] = engines_[stage].DecodeCodec(step, GetCodecBytes(states[stage - 1], step));
+    codecs[stage] = engines_[stage].DecodeCodec(step, GetCodecBytes(states[stage - 1], step), pool);
   });
   return codecs;
 }
@@ -191,7 +191,8 @@ double LocalPipeline::ComputeValidation(const std::vector<StatePtr>& states, int
         for (size_t stage = 0; stage < engines_.size(); ++stage) {
           if (work != nullptr) work->validation_bytes[stage] += result.message.size();
           result = engines_[stage].RunValidation(states[stage], Microbatch(static_cast<int>(index)),
-                                                 {codecs[stage], result.message}, pool);
+                                                 {codecs[stage], result.message}, pool,
+                                                 microbatch_count);
         }
         loss_sum += result.loss_sum;
       });

@@ -4,7 +4,7 @@
 
 #include <chrono>
 #include <cmath>
-#include <string>
+#include <utility>
 
 #include "base/log_output.h"
 
@@ -23,31 +23,37 @@ std::string FormatDuration(double seconds) {
 }  // namespace
 
 ProgressLine::ProgressLine(const RunDefinition& definition)
-    : step_count_(definition.training.steps), tokens_per_step_(definition.GetTokensPerStep()) {
-  step_rate_.AddCommit(0, GetMonotonicSeconds());
-}
+    : step_count_(definition.training.steps), tokens_per_step_(definition.GetTokensPerStep()) {}
 
-void ProgressLine::PrintCommit(const CommitRecord& record, int64_t new_step_count,
-                               std::optional<double> compression_ratio) {
-  step_rate_.AddCommit(new_step_count_ += new_step_count, GetMonotonicSeconds());
-  const double step_seconds = step_rate_.EstimateStepSeconds().value_or(0);
+void ProgressLine::StartClock() { step_rate_.AddCommit(0, GetMonotonicSeconds()); }
 
-  std::string line =
-      fmt::format("step {}/{}  loss {:.4f}  {:.0f} tokens/s", record.step, step_count_, record.loss,
-                  static_cast<double>(tokens_per_step_) / step_seconds);
-  if (compression_ratio) line += fmt::format("  ratio {:.2f}x", *compression_ratio);
-  const auto remaining_steps = static_cast<double>(step_count_ - record.step.value());
-  line += fmt::format("  {} left", FormatDuration(remaining_steps * step_seconds));
-  if (record.validation_loss)
-    line += fmt::format("  validation loss {:.4f}", *record.validation_loss);
-  LogToStdout("{}", line);
-}
-
-void ProgressLine::PrintUncommittedStep(const CommitRecord& record) const {
+std::string ProgressLine::FormatLine(const CommitRecord& record,
+                                     std::optional<double> compression_ratio) {
+  if (std::exchange(timed_step_count_, new_step_count_) < new_step_count_) {
+    step_rate_.AddCommit(new_step_count_, GetMonotonicSeconds());
+  }
+  const std::optional<double> step_seconds = step_rate_.EstimateStepSeconds();
   std::string line = fmt::format("step {}/{}  loss {:.4f}", record.step, step_count_, record.loss);
+  if (step_seconds) {
+    line += fmt::format("  {:.0f} tokens/s", static_cast<double>(tokens_per_step_) / *step_seconds);
+  }
+  if (compression_ratio) line += fmt::format("  ratio {:.2f}x", *compression_ratio);
+  if (step_seconds) {
+    const auto remaining_steps = static_cast<double>(step_count_ - record.step.value());
+    line += fmt::format("  {} left", FormatDuration(remaining_steps * *step_seconds));
+  }
   if (record.validation_loss)
     line += fmt::format("  validation loss {:.4f}", *record.validation_loss);
-  LogToStdout("{}  (not saved yet)", line);
+  return line;
+}
+
+void ProgressLine::PrintCommit(const CommitRecord& record,
+                               std::optional<double> compression_ratio) {
+  LogToStdout("{}", FormatLine(record, compression_ratio));
+}
+
+void ProgressLine::PrintUncommittedStep(const CommitRecord& record) {
+  LogToStdout("{}  (not saved yet)", FormatLine(record, /*compression_ratio=*/std::nullopt));
 }
 
 }  // namespace farpipe

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "config/loss_estimate.h"
+#include "config/method_description.h"
 #include "config/ratio_notice.h"
 #include "trainer/model_size.h"
 
@@ -52,7 +53,7 @@ std::string DescribeRun(const Config& config) {
   std::string text = fmt::format("The model has {} parameters in {} stages", model_count,
                                  definition.GetStageCount());
   if (boundary_count > 0) text += fmt::format(", and {} more in anchor tables", boundary_count);
-  text += ".";
+  text += fmt::format(".\nMethod: {}.", DescribeMethod(definition));
   for (const std::string& notice :
        {DescribeLossRisk(definition), DescribeRatioShortfall(definition)}) {
     if (!notice.empty()) text += "\n" + notice;

@@ -132,7 +132,13 @@ void RunReport::Start() {
     AppendTextFile(directory / kCommitsName, "");
   }
   TruncateCommits(intact_size_bytes_);
-  progress_line_ = ProgressLine(config_.definition);
+  last_printed_commit_ = last_step_;
+}
+
+void RunReport::StartClock() {
+  if (clock_start_step_) return;
+  clock_start_step_ = shown_steps_.empty() ? last_step_ : *shown_steps_.rbegin();
+  progress_line_.StartClock();
   last_commit_time_ = std::chrono::steady_clock::now();
 }
 
@@ -193,30 +199,40 @@ void RunReport::WriteStepScalars(const CommitRecord& record) {
 void RunReport::AddUncommittedStep(const CommitRecord& record) {
   if (record.step != (shown_steps_.empty() ? last_step_ : *shown_steps_.rbegin()) + 1) return;
   shown_steps_.insert(record.step);
+  if (clock_start_step_) progress_line_.AddStep();
   progress_line_.PrintUncommittedStep(record);
   WriteStepScalars(record);
 }
 
 void RunReport::AddCommit(const CommitRecord& record) {
+  const bool is_shown = shown_steps_.contains(record.step);
   if (!AppendCommit(record)) return;
-  ++untimed_step_count_;
+  if (clock_start_step_ && record.step > *clock_start_step_) {
+    ++untimed_step_count_;
+    if (!is_shown) progress_line_.AddStep();
+  }
   if (!retention_.IsCheckpointStep(record.step)) return;
-  const int64_t step_count = std::exchange(untimed_step_count_, 0);
+  CommitRecord printed = record;
+  if (validation_step_ > std::exchange(last_printed_commit_, record.step)) {
+    printed.validation_loss = validation_loss_;
+  }
+  progress_line_.PrintCommit(printed, compression_ratio_);
+  WarnOfNewCreep();
+  if (untimed_step_count_ > 0) RecordCommitTime(record.step, std::exchange(untimed_step_count_, 0));
+}
+
+void RunReport::RecordCommitTime(Step step, int64_t step_count) {
   const auto now = std::chrono::steady_clock::now();
   const std::chrono::duration<double> gap = now - std::exchange(last_commit_time_, now);
   commit_gap_seconds_.push_back(gap.count());
   step_seconds_.insert(step_seconds_.end(), step_count,
                        gap.count() / static_cast<double>(step_count));
-  CommitRecord printed = record;
-  if (validation_step_ > record.step - step_count) printed.validation_loss = validation_loss_;
-  progress_line_.PrintCommit(printed, step_count, compression_ratio_);
-  WarnOfNewCreep();
   const auto token_count = static_cast<double>(config_.definition.GetTokensPerStep());
   std::map<std::string, double> scalars = {
       {"run/step_seconds", step_seconds_.back()},
       {"run/tokens_per_second", token_count / step_seconds_.back()}};
   if (compression_ratio_) scalars["run/min_compression_ratio"] = *compression_ratio_;
-  tensorboard_.AddScalars(record.step, scalars);
+  tensorboard_.AddScalars(step, scalars);
 }
 
 void RunReport::WarnOfNewCreep() {
@@ -228,7 +244,9 @@ void RunReport::WarnOfNewCreep() {
   }
 }
 
-void RunReport::AddRecoveredCommit(const CommitRecord& record) { AppendCommit(record); }
+void RunReport::AddRecoveredCommit(const CommitRecord& record) {
+  if (AppendCommit(record)) last_printed_commit_ = record.step;
+}
 
 void RunReport::AddOrthogonalityError(double error) {
   max_orthogonality_error_ = std::max(max_orthogonality_error_, error);
@@ -237,13 +255,13 @@ void RunReport::AddOrthogonalityError(double error) {
 void RunReport::AddStateMetrics(const StateInfo& state) {
   if (state.step <= metrics_steps_[state.stage]) return;
   metrics_steps_[state.stage] = state.step;
-  creep_detector_.AddMetrics(state.stage, state.step, state.metrics);
-  if (const std::string growth = DescribeRunawayScores(state.stage, state.metrics);
+  creep_detector_.AddMetrics(state.stage, state.step, *state.metrics);
+  if (const std::string growth = DescribeRunawayScores(state.stage, *state.metrics);
       !growth.empty() && runaway_stages_.insert(state.stage).second) {
     LogToStderr("farpipe: warning: step {}: {}. {}", state.step, growth, kRunawayScoresAdvice);
   }
   std::map<std::string, double> scalars;
-  for (const auto& [name, value] : state.metrics) {
+  for (const auto& [name, value] : *state.metrics) {
     scalars[fmt::format("{}/stage_{}", name, state.stage)] = value;
   }
   tensorboard_.AddScalars(state.step, scalars);

@@ -32,9 +32,10 @@ class RunReport {
 
   // Calls ActivateRun, and reads what an earlier invocation left.
   void Open();
-  // Requires Open. Creates the files, drops a torn last line of commits.jsonl, and starts the
-  // clock.
+  // Requires Open. Creates the files, and drops a torn last line of commits.jsonl.
   void Start();
+  // Times the steps after the last one that has been reported. Further calls do nothing.
+  void StartClock();
   // Makes a failed append to commits.jsonl throw Error. By default, the line waits in memory.
   void RequireCommitWrites() { requires_commit_writes_ = true; }
 
@@ -56,9 +57,9 @@ class RunReport {
   // Ignores a state that is not newer than the last one of its stage.
   void AddStateMetrics(const StateInfo& state);
 
-  // Rates cover this invocation, from Start to its last commit. `extra_fields` is an object whose
-  // fields are added. An invocation without a timed commit keeps an existing summary of the last
-  // step. Throws Error if commits.jsonl still lacks a line.
+  // Rates cover this invocation, from StartClock to its last commit. `extra_fields` is an object
+  // whose fields are added. An invocation without a timed commit keeps an existing summary of the
+  // last step. Throws Error if commits.jsonl still lacks a line.
   void WriteSummary(const nlohmann::json& extra_fields);
 
  private:
@@ -69,6 +70,7 @@ class RunReport {
   bool AppendCommit(const CommitRecord& record);
   void TruncateCommits(uint64_t size_bytes) const;
   void WriteStepScalars(const CommitRecord& record);
+  void RecordCommitTime(Step step, int64_t step_count);
   void WarnOfNewCreep();
 
   std::filesystem::path directory_;
@@ -97,8 +99,10 @@ class RunReport {
   Step validation_step_;
   std::optional<double> compression_ratio_;
   double max_orthogonality_error_ = 0;
+  std::optional<Step> clock_start_step_;
   std::chrono::steady_clock::time_point last_commit_time_;
-  int64_t untimed_step_count_ = 0;  // Steps that are committed with the next checkpoint step.
+  int64_t untimed_step_count_ = 0;  // Steps that are timed with the next checkpoint step.
+  Step last_printed_commit_;
   std::vector<double> step_seconds_;
   std::vector<double> commit_gap_seconds_;
 };

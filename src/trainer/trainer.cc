@@ -4,6 +4,7 @@
 #include <atomic>
 #include <csignal>
 #include <future>
+#include <mutex>
 #include <nlohmann/json.hpp>
 #include <numeric>
 
@@ -19,11 +20,13 @@
 #include "store/run_directory.h"
 #include "store/state_directories.h"
 #include "store/store.h"
+#include "trainer/archived_run.h"
 #include "trainer/local_pipeline.h"
 #include "trainer/model_size.h"
 #include "trainer/output_check.h"
 #include "trainer/run_progress.h"
 #include "trainer/run_report.h"
+#include "trainer/termination_handler.h"
 
 namespace farpipe {
 namespace {
@@ -49,9 +52,10 @@ void CheckResources(const Config& config, const RunInputs& inputs,
   const RetentionPolicy policy =
       CreateRetentionPolicy(config.runtime, config.definition, config.history);
   // CommitStep deletes the expired step before the next one is saved.
+  const int64_t step_count =
+      std::min(policy.GetMaxRetainedCount(), policy.CountCheckpointSteps()) + 1;
   CheckFreeSpace(GetPosixFileSystem(), output_directory / kTrainerStateDirectoryName,
-                 EstimateCheckpointBytes(policy, state_size_bytes, /*transient_step_count=*/1),
-                 config.history, policy);
+                 step_count * state_size_bytes, config.history, policy);
 }
 
 Config ReplaceData(Config config, const DataConfig& data) {
@@ -113,12 +117,14 @@ class Trainer {
         pipeline_(thread_count, inputs) {}
 
   void RunToFinalStep() {
+    const bool is_restored = RestoreFromArchive();
     // A new run writes nothing if its initial weights turn out to be invalid.
-    const bool is_new = !std::filesystem::exists(state_directory_);
+    const bool is_new = !std::filesystem::exists(state_directory_) && !is_restored;
     if (is_new) pipeline_.CreateInitialStates();
     OpenStore();
     if (!is_new) RestorePipeline();
     report_.Start();
+    report_.StartClock();
     dataset_->SaveRecord(state_directory_.parent_path());
     LogToStdout("{}", DescribeRun(config_));
     for (const CommitRecord& record :
@@ -128,15 +134,62 @@ class Trainer {
     for (const CommitRecord& record : store_.ReadCommits(report_.GetLastStep() + 1, SIZE_MAX)) {
       report_.AddRecoveredCommit(record);
     }
+    StartUploads();
     RunSteps();
     report_.WriteSummary({{"boundaries", DescribeTraffic()}});
-    if (!retention_.stop_step) return;
+    if (!retention_.stop_step) return FinishUploads();
     LogToStdout("Stopped after step {}. Run the same command again to resume.", committed_step_);
     FlushLogLines();
     std::raise(SIGINT);
   }
 
  private:
+  // Returns whether the archive has the run, perhaps without a step.
+  bool RestoreFromArchive() {
+    const std::filesystem::path output_directory = state_directory_.parent_path();
+    if (!ShouldReadArchive(config_, output_directory)) return false;
+    ArchiveReader archive(config_.runtime.archive);
+    RestoreRequest request{state_directory_, output_directory, ListRuns(config_, inputs_),
+                           retention_, ListStages()};
+    const std::string text = DescribeRestore(archive, RestoreStateDirectory(archive, request));
+    if (!text.empty()) LogToStdout("{}", text);
+    return !archive.history().empty();
+  }
+
+  std::set<Stage> ListStages() const {
+    std::set<Stage> stages;
+    for (int stage = 0; stage < config_.definition.GetStageCount(); ++stage) stages.emplace(stage);
+    return stages;
+  }
+
+  void ShortenReplayFromArchive() try {
+    const Step intact_step = FindNewestIntactCommit().step;
+    if (config_.runtime.archive.empty() || intact_step == committed_step_) return;
+    StoreContents contents = store_.RereadCheckpoints(DownloadLaterStates(
+        config_.runtime.archive, store_.reader(), ListStages(), intact_step, committed_step_));
+    AddIntactCheckpoints(contents);
+  } catch (const Error& error) {
+    LogToStderr("farpipe: warning: the replay goes on without the archive: {}", error.what());
+  }
+
+  void StartUploads() {
+    if (config_.runtime.archive.empty()) return;
+    ArchiverOptions options =
+        CreateArchiverOptions(config_, ListRuns(config_, inputs_), state_directory_, "train");
+    options.source.input_directory = state_directory_.parent_path();
+    options.metrics_directory = state_directory_.parent_path() / kTensorBoardDirectoryName;
+    options.thread_count = thread_count_;
+    archiver_.emplace(std::move(options)).OnCommit(committed_step_);
+  }
+
+  void FinishUploads() {
+    if (!archiver_) return;
+    std::signal(SIGINT, SIG_DFL);
+    archiver_->WaitUntilIdle();
+    DeleteExpiredCheckpoints();
+    PrintArchivedEnd(archiver_->GetStatus());
+  }
+
   void OpenStore() {
     CreatePrivateStateDirectory(state_directory_);
     if (!output_lock_) {
@@ -282,6 +335,7 @@ class Trainer {
   // The steps after the newest intact one are replayed: here those before a fork's origin, and the
   // others by RunSteps.
   void RestorePipeline() {
+    ShortenReplayFromArchive();
     StartingStates start = LoadNewestStates();
     if (committed_step_ > Step(0)) {
       LogToStdout("resuming after step {} of {}", committed_step_, GetFinalStep());
@@ -304,6 +358,12 @@ class Trainer {
     StartingStates end;
     while (pipeline.GetStep() < GetLastSharedStep(history, run_index)) {
       end.record = pipeline.RunStep();
+      // An archive may have a fork's record without its origin. The report follows the log later.
+      if (end.record.step > committed_step_) {
+        CheckOriginCommit(history, end.record);
+        store_.AppendCommits({end.record});
+        committed_step_ = end.record.step;
+      }
       CommitStep(end.record, pipeline.states(), std::nullopt);
     }
     for (const StatePtr& state : pipeline.states()) end.state_bytes.push_back(GetStateBytes(state));
@@ -312,12 +372,16 @@ class Trainer {
 
   // Each step's commit overlaps the computation of the next.
   void RunSteps() {
+    const TerminationHandler termination_handler(config_.runtime.grace_period_ms,
+                                                 [this] { CommitBeforeTermination(); });
     std::future<void> commit;
     if (retention_.commit_every > 1) CatchFirstInterrupt();
     while (pipeline_.GetStep() < GetFinalStep() && !retention_.stop_step) {
       const CommitRecord record = pipeline_.RunStep();
       if (commit.valid()) commit.get();
-      if (is_interrupted) retention_.stop_step = record.step;
+      if (const std::lock_guard lock(commit_mutex_); is_interrupted) {
+        retention_.stop_step = record.step;
+      }
       // The call is deferred if no thread can be created. That attempt would consume an rvalue.
       const auto commit_step =
           std::bind_front(&Trainer::CommitStep, this, record, pipeline_.states(),
@@ -329,6 +393,7 @@ class Trainer {
 
   void CommitStep(const CommitRecord& record, const std::vector<StatePtr>& states,
                   std::optional<double> compression_ratio) {
+    const std::lock_guard lock(commit_mutex_);
     const bool saves = retention_.IsCheckpointStep(record.step);
     if (record.step <= committed_step_) {
       const std::vector<CommitRecord> stored = store_.ReadCommits(record.step, 1);
@@ -340,13 +405,26 @@ class Trainer {
     }
     ReportMetrics(states);
     pending_records_.push_back(record);
-    if (!saves) return report_.AddUncommittedStep(record);
-    SaveStates(states);
+    pending_states_ = states;
+    pending_ratio_ = compression_ratio;
+    saves ? CommitPendingSteps() : report_.AddUncommittedStep(record);
+  }
+
+  // The step in progress may outlast the grace period, so this commits the one before it.
+  void CommitBeforeTermination() {
+    commit_mutex_.lock();  // Until the process has ended.
+    if (!pending_states_.empty()) CommitPendingSteps();
+    LogToStdout("Stopped after step {}. Run the same command again to resume.", committed_step_);
+  }
+
+  void CommitPendingSteps() {
+    SaveStates(std::exchange(pending_states_, {}));
     store_.AppendCommits(pending_records_, /*is_atomic=*/true);
-    committed_step_ = record.step;
-    if (compression_ratio) report_.SetCompressionRatio(*compression_ratio);
+    committed_step_ = pending_records_.back().step;
+    if (pending_ratio_) report_.SetCompressionRatio(*pending_ratio_);
     for (const CommitRecord& committed : std::exchange(pending_records_, {}))
       report_.AddCommit(committed);
+    if (archiver_) archiver_->OnCommit(committed_step_);
     DeleteExpiredCheckpoints();
   }
 
@@ -362,8 +440,8 @@ class Trainer {
     for (const StatePtr& state : states) {
       const StateInfo& info = GetStateInfo(*state);
       report_.AddStateMetrics(info);
-      if (info.metrics.contains("orthogonality_error")) {
-        report_.AddOrthogonalityError(info.metrics.at("orthogonality_error"));
+      if (info.metrics->contains("orthogonality_error")) {
+        report_.AddOrthogonalityError(info.metrics->at("orthogonality_error"));
       }
     }
   }
@@ -373,8 +451,10 @@ class Trainer {
     if (!lock) return;  // The next commit deletes them.
     const std::set<Step> pins = store_.GetRetentionFiles().ListPins();
     std::erase_if(checkpoints_, [&](const auto& step) {
-      if (retention_.IsRetained(step.first, committed_step_) || pins.contains(step.first))
+      if (retention_.IsRetained(step.first, committed_step_) || pins.contains(step.first) ||
+          (archiver_ && archiver_->NeedsStep(step.first))) {
         return false;
+      }
       for (const auto& checkpoint : step.second) store_.DeleteCheckpoint(checkpoint.second);
       return true;
     });
@@ -419,7 +499,11 @@ class Trainer {
   LocalPipeline pipeline_;
   Step committed_step_;
   std::vector<CommitRecord> pending_records_;  // Of the steps since the last checkpoint step.
+  std::vector<StatePtr> pending_states_;       // After the last of them.
+  std::optional<double> pending_ratio_;
+  std::mutex commit_mutex_;  // For all that CommitStep uses, while steps run.
   std::map<Step, std::map<Digest, StateInfo>> checkpoints_;
+  std::optional<Archiver> archiver_;
 };
 
 }  // namespace

@@ -46,9 +46,12 @@ Connection::Connection(tcp::socket socket)
 void Connection::SetTimeout(Duration timeout) {
   timeout_ = timeout;
   timer_.expires_after(timeout);
-  timer_.async_wait([weak_self = weak_from_this(), timeout](asio::error_code cancelled) {
+  timer_.async_wait([weak_self = weak_from_this(), timeout,
+                     expiry = timer_.expiry()](asio::error_code cancelled) {
+    // A handler that is already queued is not cancelled, and may follow MoveToExecutor.
     const ConnectionPtr self = weak_self.lock();
-    if (self && !cancelled) self->Close(DescribeTimeout(timeout));
+    if (self && !cancelled && self->timer_.expiry() == expiry)
+      self->Close(DescribeTimeout(timeout));
   });
 }
 
@@ -140,12 +143,25 @@ Task<> Connection::Authenticate(const TlsContext& context, Role role) {
   SSL_set_default_read_buffer_len(ssl_.get(), kReadBufferBytes);
 }
 
+void Connection::MoveToExecutor(const asio::any_io_executor& executor) {
+  CheckOpen();
+  try {
+    const tcp protocol = socket_.local_endpoint().protocol();
+    socket_ = tcp::socket(executor, protocol, socket_.release());
+    socket_.non_blocking(true);
+  } catch (const asio::system_error& error) {
+    throw Error("cannot pass the connection to a network thread: {}", error.code().message());
+  }
+  timer_ = asio::steady_timer(executor);
+}
+
 Task<Frame> Connection::ReadFrame() {
   while (true) {
     CheckOpen();
     const std::span<uint8_t> buffer = decoder_.GetInputBuffer();
     ERR_clear_error();
     const int result = SSL_read(ssl_.get(), buffer.data(), static_cast<int>(buffer.size()));
+    read_bytes_.store(BIO_number_read(SSL_get_rbio(ssl_.get())), std::memory_order_relaxed);
     if (result <= 0) {
       CheckNeedsInput(result);
       SetWakeThreshold(buffer.size());
@@ -194,14 +210,14 @@ void Connection::SetWakeThreshold(size_t missing_frame_bytes) {
   const size_t threshold_bytes =
       std::max<size_t>(missing_frame_bytes, SSL3_RT_MAX_PLAIN_LENGTH + 1) -
       SSL3_RT_MAX_PLAIN_LENGTH;
-  if (std::exchange(wake_threshold_bytes_, threshold_bytes) == threshold_bytes) return;
+  if (wake_threshold_bytes_.exchange(threshold_bytes) == threshold_bytes) return;
   socket_.set_option(tcp::socket::receive_low_watermark(static_cast<int>(threshold_bytes)));
 }
 
 uint64_t Connection::GetReceivedBytes() const {
   asio::error_code ignored;
   const size_t unread_bytes = wake_threshold_bytes_ > 1 ? socket_.available(ignored) : 0;
-  return BIO_number_read(SSL_get_rbio(ssl_.get())) + unread_bytes;
+  return read_bytes_ + unread_bytes;
 }
 
 Duration Connection::GetRoundTripTime() { return Duration(GetTcpInfo(socket_).tcpi_rtt); }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <memory>
 #include <string>
 
@@ -46,6 +47,10 @@ class Connection : public std::enable_shared_from_this<Connection> {
   // Throws MismatchError if the secrets differ. `context` must outlive the handshake.
   Task<> Authenticate(const TlsContext& context, Role role);
 
+  asio::any_io_executor GetExecutor() { return socket_.get_executor(); }
+  // Requires that no operation and no timeout is pending. Throws Error.
+  void MoveToExecutor(const asio::any_io_executor& executor);
+
   Task<Frame> ReadFrame();
   // Appends to the output buffer. Not allowed while Flush is running.
   void AppendFrame(const Frame& frame);
@@ -64,6 +69,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
     co_return Deserialize<Message>(frame.header.span(), description);
   }
 
+  // Another thread may call these five, but not during or after Close.
   // Counts ciphertext, so it grows while a TLS record or a frame is still incomplete.
   uint64_t GetReceivedBytes() const;
   // The kernel's smoothed estimate, which includes the time in the link's queue.
@@ -108,7 +114,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
   uint64_t key_record_count_ = 0;  // At least the records that the sending key has protected.
   Bytes output_;                   // Ciphertext.
   std::shared_ptr<SSL> ssl_;       // Reads from the socket, and writes to `output_`.
-  size_t wake_threshold_bytes_ = 1;
+  std::atomic<size_t> wake_threshold_bytes_ = 1;
+  std::atomic<uint64_t> read_bytes_ = 0;  // From the socket.
   FrameDecoder decoder_;
   Bytes staged_bytes_;  // Short pieces of plaintext that will share a TLS record.
   BbrRestarter bbr_restarter_;

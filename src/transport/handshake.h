@@ -7,6 +7,7 @@
 
 #include "base/digest.h"
 #include "config/run_history.h"
+#include "store/retention_policy.h"
 #include "transport/connection.h"
 
 namespace farpipe {
@@ -51,15 +52,20 @@ struct JoinState {
   std::map<WorkerName, bool> search_results;
   bool has_found_run = false;
   bool may_start_new_run = false;
+  // Its join addresses. Before its first commit, a running worker names the member of its run at
+  // each one that has any, which answers the search of others for that address.
+  std::map<std::string, std::optional<WorkerName>> join_addresses;
+  bool is_crowded = false;  // So many workers join through it that they should spare its peers.
   // The lines that the definition of a new run must have for this worker to adopt it.
   std::vector<std::string> given_settings;
+  RetentionPolicy retention;  // Of its settings.
   // For messages only.
   Step committed_step;
   int64_t run_age_us = 0;
   bool is_new_run = false;  // The run began at step 0, and no worker has restarted in it since.
   FARPIPE_FIELDS(has_history, is_history_damaged, is_running, must_adopt_run, search_results,
                  has_found_run, may_start_new_run, given_settings, committed_step, run_age_us,
-                 is_new_run)
+                 is_new_run, join_addresses, is_crowded, retention)
 };
 
 // Sent by both ends of a control connection.

@@ -17,32 +17,35 @@ constexpr int kSingleConnectionTimeoutFactor = 20;
 // On a congested link TCP can back off for many round trips, so the timeout is at least this many.
 // Up to a round trip of 125 ms the default timeout is the longer. See journal/transport.md.
 constexpr int kMinTimeoutRoundTrips = 12;
-// Bytes that a task encrypts or decrypts before other work can run.
-constexpr size_t kWriteBatchBytes = 64 << 10;
-constexpr size_t kReadBatchBytes = 256 << 10;
-// Small frames share a write; a chunk is chosen as late as possible.
-constexpr size_t kMaxWritableBytes = 16 << 10;
 
 }  // namespace
 
 Session::Session(const asio::any_io_executor& executor, ConnectionPtr control, ConnectionPtr bulk,
                  Duration peer_timeout)
-    : executor_(executor),
-      control_{std::move(control), peer_timeout, TaskCondition(executor)},
-      bulk_{std::move(bulk), peer_timeout * kSingleConnectionTimeoutFactor,
-            TaskCondition(executor)} {}
+    : control_{std::make_shared<FrameChannel>(executor, std::move(control)), peer_timeout},
+      bulk_{std::make_shared<FrameChannel>(executor, std::move(bulk)),
+            peer_timeout * kSingleConnectionTimeoutFactor} {}
 
 void Session::Start(Callbacks callbacks) {
   callbacks_ = std::move(callbacks);
+  // A channel outlives its session while its thread still has a handler for it.
+  const auto bind_while_open = [weak_self = weak_from_this()](auto function) {
+    return [weak_self, function](const auto&... arguments) {
+      const std::shared_ptr<Session> self = weak_self.lock();
+      if (self != nullptr && self->IsOpen()) std::invoke(function, *self, arguments...);
+    };
+  };
+  const FrameChannel::Callbacks channel_callbacks{
+      bind_while_open([](Session& self, const Frame& frame) { self.callbacks_.on_frame(frame); }),
+      bind_while_open([](Session& self) { self.callbacks_.on_writable(); }),
+      bind_while_open(&Session::Close)};
   for (Channel* channel : {&control_, &bulk_}) {
-    channel->connection->ClearTimeout();
     const Duration retransmission_time =
-        kRetransmissionRoundTrips * channel->connection->GetMinRoundTripTime();
+        kRetransmissionRoundTrips * channel->frames->connection().GetMinRoundTripTime();
     channel->heartbeat_interval =
         std::max(channel->timeout / kMaxHeartbeatsPerTimeout,
                  channel->timeout / kMinHeartbeatsPerTimeout - retransmission_time);
-    SpawnTask(executor_, WriteFrames(shared_from_this(), *channel));
-    SpawnTask(executor_, ReadFrames(shared_from_this(), *channel));
+    channel->frames->Start(channel_callbacks);
   }
 }
 
@@ -52,30 +55,31 @@ void Session::Send(Priority priority, Frame frame) {
                priority == Priority::kBackground ? 1 : 0, std::move(frame));
 }
 
-bool Session::PollWritable() {
-  // Data frames overtake a background frame, however small, so they must not keep coming.
-  notifies_writable_ = bulk_.queued_bytes >= kMaxWritableBytes || !bulk_.queues[1].empty();
-  return !notifies_writable_;
-}
+bool Session::PollWritable() { return bulk_.frames->PollWritable(); }
 
 void Session::CheckLiveness(Duration elapsed) {
   for (Channel* channel : {&control_, &bulk_}) {
-    const uint64_t received_bytes = channel->connection->GetReceivedBytes();
+    if (!IsOpen()) return;
+    const uint64_t received_bytes = channel->frames->connection().GetReceivedBytes();
     const bool has_input = std::exchange(channel->received_bytes, received_bytes) != received_bytes;
     channel->time_since_input = has_input ? Duration() : channel->time_since_input + elapsed;
+    if (channel->frames->TakeHasWritten()) channel->time_since_output = {};
     channel->time_since_output += elapsed;
-    channel->unacknowledged_duration = channel->connection->IsUnacknowledged()
+    channel->unacknowledged_duration = channel->frames->connection().IsUnacknowledged()
                                            ? channel->unacknowledged_duration + elapsed
                                            : Duration();
-    if (channel->time_since_output >= channel->heartbeat_interval && channel->queues[0].empty()) {
+    if (channel->time_since_output >= channel->heartbeat_interval &&
+        channel->frames->IsFirstQueueEmpty()) {
       EnqueueFrame(*channel, 0, Frame());
     }
   }
+  if (!IsOpen()) return;
   // A few lost retransmissions in a row silence a connection for longer than the timeout.
   if (bulk_.time_since_output >= control_.timeout / kMaxHeartbeatsPerTimeout &&
-      bulk_.queues[0].empty() && control_.connection->IsRetransmitting()) {
+      bulk_.frames->IsFirstQueueEmpty() && control_.frames->connection().IsRetransmitting()) {
     EnqueueFrame(bulk_, 0, Frame());
   }
+  if (!IsOpen()) return;
   const auto [shorter, longer] = std::minmax(control_.time_since_input, bulk_.time_since_input);
   const Duration unacknowledged =
       std::max(control_.unacknowledged_duration, bulk_.unacknowledged_duration);
@@ -90,87 +94,24 @@ void Session::CheckLiveness(Duration elapsed) {
 }
 
 Duration Session::GetTimeout() const {
-  const Duration round_trip_time =
-      std::max(control_.connection->GetRoundTripTime(), bulk_.connection->GetRoundTripTime());
+  const Duration round_trip_time = std::max(control_.frames->connection().GetRoundTripTime(),
+                                            bulk_.frames->connection().GetRoundTripTime());
   return std::max(control_.timeout, kMinTimeoutRoundTrips * round_trip_time);
 }
 
-void Session::Finish() {
-  control_.is_finishing = true;
-  control_.has_output.NotifyAll();
-}
+void Session::Finish() { control_.frames->Finish(); }
 
 void Session::Close(const std::string& reason) {
   if (!IsOpen()) return;
   close_reason_ = reason;
-  for (Channel* channel : {&control_, &bulk_}) {
-    channel->connection->Close(reason);
-    channel->has_output.NotifyAll();
-  }
+  for (Channel* channel : {&control_, &bulk_}) channel->frames->Close(reason);
   callbacks_.on_close();
 }
 
-Task<> Session::ReadFrames(std::shared_ptr<Session> /*self*/, Channel& channel) {
-  // A task starts inline, and a frame may be waiting. It must not be delivered inside Start.
-  co_await asio::post(executor_, asio::use_awaitable);
-  size_t batch_bytes = 0;
-  while (true) {
-    Frame frame;
-    try {
-      frame = co_await channel.connection->ReadFrame();
-    } catch (const Error& error) {
-      Close(error.what());
-    }
-    if (!IsOpen()) co_return;
-    if (!frame.header.empty()) callbacks_.on_frame(frame);
-    batch_bytes += GetEncodedSize(frame);
-    if (batch_bytes >= kReadBatchBytes) {
-      batch_bytes = 0;
-      co_await asio::post(executor_, asio::use_awaitable);
-    }
-  }
-}
-
-Task<> Session::WriteFrames(std::shared_ptr<Session> /*self*/, Channel& channel) {
-  try {
-    while (IsOpen()) {
-      FillOutputBuffer(channel);
-      if (notifies_writable_ && PollWritable()) callbacks_.on_writable();
-      if (channel.connection->GetOutputBytes() > 0) {
-        channel.time_since_output = {};
-        co_await channel.connection->Flush();
-        co_await asio::post(executor_, asio::use_awaitable);
-      } else if (channel.is_finishing) {
-        channel.connection->ShutDownOutput();
-        co_return;
-      } else {
-        co_await channel.has_output.Wait();
-      }
-    }
-  } catch (const Error& error) {
-    Close(error.what());
-  }
-}
-
-void Session::FillOutputBuffer(Channel& channel) {
-  for (std::deque<Frame>& queue : channel.queues) {
-    while (!queue.empty() && channel.connection->GetOutputBytes() < kWriteBatchBytes) {
-      channel.connection->AppendFrame(queue.front());
-      channel.queued_bytes -= GetEncodedSize(queue.front());
-      queue.pop_front();
-    }
-  }
-}
-
 void Session::EnqueueFrame(Channel& channel, size_t queue_index, Frame frame) {
-  if (!IsOpen()) return;
-  channel.queued_bytes += GetEncodedSize(frame);
-  if (channel.queued_bytes > kMaxQueuedBytes) {
+  if (IsOpen() && !channel.frames->EnqueueFrame(queue_index, std::move(frame), kMaxQueuedBytes)) {
     Close(fmt::format("more than {} bytes are waiting to be sent", kMaxQueuedBytes));
-    return;
   }
-  channel.queues[queue_index].push_back(std::move(frame));
-  channel.has_output.NotifyAll();
 }
 
 }  // namespace farpipe

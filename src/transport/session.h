@@ -1,12 +1,10 @@
 #pragma once
 
-#include <array>
-#include <deque>
 #include <functional>
 #include <memory>
 #include <string>
 
-#include "transport/connection.h"
+#include "transport/frame_channel.h"
 
 namespace farpipe {
 
@@ -26,6 +24,7 @@ class Session : public std::enable_shared_from_this<Session> {
     std::function<void()> on_close;
   };
 
+  // `executor` is the event loop's. `bulk` may have another.
   Session(const asio::any_io_executor& executor, ConnectionPtr control, ConnectionPtr bulk,
           Duration peer_timeout);
 
@@ -49,12 +48,8 @@ class Session : public std::enable_shared_from_this<Session> {
 
  private:
   struct Channel {
-    ConnectionPtr connection;
+    std::shared_ptr<FrameChannel> frames;
     Duration timeout;
-    TaskCondition has_output;
-    std::array<std::deque<Frame>, 2> queues;  // In order of priority.
-    size_t queued_bytes = 0;
-    bool is_finishing = false;
     uint64_t received_bytes = 0;  // At the last CheckLiveness.
     Duration time_since_input{};
     Duration time_since_output{};
@@ -62,17 +57,11 @@ class Session : public std::enable_shared_from_this<Session> {
     Duration heartbeat_interval{};
   };
 
-  // `self` keeps the session alive.
-  Task<> ReadFrames(std::shared_ptr<Session> self, Channel& channel);
-  Task<> WriteFrames(std::shared_ptr<Session> self, Channel& channel);
-  void FillOutputBuffer(Channel& channel);
   void EnqueueFrame(Channel& channel, size_t queue_index, Frame frame);
 
-  asio::any_io_executor executor_;
   Channel control_;
   Channel bulk_;
   Callbacks callbacks_;
-  bool notifies_writable_ = false;
   std::string close_reason_;
 };
 

@@ -14,6 +14,8 @@ constexpr int kLivenessChecksPerTimeout = 12;
 Transport::Transport(asio::io_context& io_context, TransportOptions options,
                      TransportListener& listener)
     : executor_(io_context.get_executor()),
+      network_threads_(
+          asio::use_service<NetworkThreads>(static_cast<asio::execution_context&>(io_context))),
       options_(std::move(options)),
       listener_(listener),
       tls_context_(options_.secret),
@@ -21,6 +23,7 @@ Transport::Transport(asio::io_context& io_context, TransportOptions options,
                              options_.socket_buffer_bytes)),
       listen_port_(acceptor_.local_endpoint().port()),
       state_changed_(executor_) {
+  network_threads_.StartThreads(options_.network_thread_count, executor_);
   SpawnTask(executor_, AcceptConnections());
   SpawnTask(executor_, CheckLivenessPeriodically());
 }

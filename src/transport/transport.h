@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "transport/handshake.h"
+#include "transport/network_threads.h"
 #include "transport/query.h"
 #include "transport/session.h"
 
@@ -24,6 +25,7 @@ struct TransportOptions {
   int socket_buffer_bytes = 0;
   std::string proxy_address;                 // An HTTP CONNECT proxy for dialling, or empty.
   std::set<std::string> no_proxy_addresses;  // Dialled directly.
+  int network_thread_count = 0;  // For the bulk connections; with 0 they use the event loop.
 };
 
 // The reason of a session that Transport::Disconnect closed.
@@ -142,6 +144,7 @@ class Transport {
   Duration GetHandshakeTimeout() const;
 
   const asio::any_io_executor executor_;
+  NetworkThreads& network_threads_;
   TransportOptions options_;
   TransportListener& listener_;
   const TlsContext tls_context_;

@@ -269,6 +269,8 @@ Task<WorkerName> Transport::NegotiateSession(ConnectionPtr control, uint64_t ses
     throw Error("two workers are named {}", hello.name);
   if (!is_arbiter) verdict = co_await ReadVerdict(*control, hello.name);
   if (verdict == HandshakeVerdict::kAccepted) {
+    control->ClearTimeout();
+    if (options_.network_thread_count > 0) bulk->MoveToExecutor(network_threads_.CreateStrand());
     peer.session = std::make_shared<Session>(executor_, control, bulk, options_.peer_timeout);
     OpenSession(hello.name, std::move(peer));
   }

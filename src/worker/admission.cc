@@ -14,6 +14,10 @@ constexpr Duration kAddressRetryInterval = std::chrono::milliseconds(200);
 // The delay after an unanswered attempt doubles up to 8 s, and varies by half of that.
 constexpr Duration kMinBackoff = std::chrono::milliseconds(500);
 constexpr int kMaxBackoffExponent = 4;
+// The least delay of a first start. When a whole cluster starts, an answer takes about this long.
+constexpr Duration kMinFirstStartBackoff = std::chrono::seconds(2);
+// The mean pause between two attempts at an overloaded address.
+constexpr Duration kDelegationBackoff = std::chrono::seconds(2);
 // An attempt that fails later has timed out, possibly because its address is overloaded.
 constexpr Duration kMaxAnswerDelay = std::chrono::seconds(1);
 
@@ -34,7 +38,8 @@ std::optional<std::string> Admission::SelectAddress(Time now) {
   Time oldest_time = now - kAddressRetryInterval;
   for (const auto& [address, attempts] : attempts_by_address_) {
     const bool is_due =
-        now >= next_attempt_time_ || attempts.last_failure == ConnectFailure::kMismatch;
+        !has_backoff_ || attempts.last_failure == ConnectFailure::kMismatch ||
+        (now >= next_attempt_time_ && (!IsDelegating(now) || address == delegation_->first));
     if (!is_due || attempts.is_pending || attempts.start_time > oldest_time) continue;
     selected = address;
     oldest_time = attempts.start_time;
@@ -44,16 +49,42 @@ std::optional<std::string> Admission::SelectAddress(Time now) {
   attempts.start_time = now;
   attempts.is_pending = true;
   const Duration backoff = kMinBackoff * (1 << std::min(unanswered_count_++, kMaxBackoffExponent));
-  next_attempt_time_ = now + backoff / 2 + Duration(random_() % backoff.count());
+  next_attempt_time_ =
+      now + AddJitter(is_restart_ ? backoff : std::max(backoff, kMinFirstStartBackoff));
   return selected;
+}
+
+Duration Admission::AddJitter(Duration duration) {
+  return duration / 2 + Duration(random_() % duration.count());
+}
+
+bool Admission::IsDelegating(Time now) const {
+  return has_backoff_ && delegation_ && now < delegation_->second;
+}
+
+void Admission::RecordAnswer(const std::string& address) {
+  const auto entry = attempts_by_address_.find(address);
+  if (entry == attempts_by_address_.end()) return;
+  Attempts& attempts = entry->second;
+  attempts.has_answered = true;
+  if (attempts.last_failure) return;
+  attempts.last_failure = ConnectFailure::kDeclined;
+  attempts.reason = "another worker has answered for it";
 }
 
 void Admission::OnConnectFailed(const std::string& address, ConnectFailure failure,
                                 const std::string& reason, Time now) {
   Attempts& attempts = attempts_by_address_.at(address);
   if (std::exchange(attempts.is_pending, false) && now < attempts.start_time + kMaxAnswerDelay) {
-    --unanswered_count_;
+    unanswered_count_ = std::max(unanswered_count_ - 1, 0);  // It may have been reset meanwhile.
     next_attempt_time_ = now;
+  }
+  if (delegation_ && delegation_->first == address) delegation_.reset();
+  if (const auto end_time = std::exchange(delegation_end_time_, std::nullopt);
+      end_time && failure == ConnectFailure::kDeclined) {
+    delegation_ = {address, *end_time};
+    unanswered_count_ = 0;
+    next_attempt_time_ = now + AddJitter(kDelegationBackoff);
   }
   if (failure == ConnectFailure::kSelf) {
     attempts_by_address_.erase(address);

@@ -31,6 +31,15 @@ class Admission {
   // Makes the addresses of ConnectFailure::kDeclined due, because this worker has news for them.
   void RetryDeclinedAddresses();
 
+  // Another worker has answered for `address`, which need not be one of the join addresses.
+  void RecordAnswer(const std::string& address);
+  // The worker that has just sent its hello is overloaded, and asks all other join addresses
+  // itself. If that attempt is declined, only its address is dialled, and rarely, until `end_time`.
+  void DelegateSearch(Time end_time) { delegation_end_time_ = end_time; }
+  bool IsDelegating(Time now) const;
+  // Many joiners wait for this worker's answers, so it dials all addresses at the fastest pace.
+  void DisableBackoff() { has_backoff_ = false; }
+
   // Those at which no attempt has ended yet.
   std::vector<std::string> ListUnaskedAddresses() const;
   // Those whose workers have not all sent a hello yet.
@@ -50,12 +59,16 @@ class Admission {
   };
 
   bool ToleratesMismatches() const;
+  Duration AddJitter(Duration duration);
 
   std::map<std::string, Attempts> attempts_by_address_;
   bool can_work_alone_;
   bool is_restart_;
   std::mt19937_64 random_;
   int unanswered_count_ = 0;
+  bool has_backoff_ = true;
+  std::optional<Time> delegation_end_time_;  // From DelegateSearch to the end of that attempt.
+  std::optional<std::pair<std::string, Time>> delegation_;  // The address, and the end.
   Time next_attempt_time_ = Time::min();
 };
 

@@ -48,10 +48,8 @@ void WriteToPipe(int descriptor, ByteSpan bytes) {
   }
 }
 
-CreepDetector ReadStoredLosses(const std::filesystem::path& state_directory,
-                               CreepDetector detector) {
+CreepDetector ReadStoredLosses(const StoreReader& reader, CreepDetector detector) {
   try {
-    const StoreReader reader(GetPosixFileSystem(), state_directory);
     for (const CommitRecord& record : reader.ReadCommits(Step(1))) {
       detector.AddLoss(record.step, record.loss);
     }
@@ -109,7 +107,8 @@ void CommitReporter::UpdateTimer(const std::vector<CommitRecord>& commits) {
 
 void CommitReporter::AddJob(const JobLabel& label, double cpu_seconds) {
   JobTotals& totals = totals_.jobs[label.stage][label.name];
-  ++totals.count;
+  // The parts of an update count as one job.
+  if (label.BeginsUpdate() || label.name != std::string_view("update")) ++totals.count;
   totals.cpu_seconds += cpu_seconds;
 }
 
@@ -117,8 +116,8 @@ void CommitReporter::ReportNewCommits(const Node& node) {
   for (const Stage stage : node.GetHostedStages()) {
     const StateInfo* state = node.FindNewestStateInfo(stage);
     if (state == nullptr) continue;
-    const auto error = state->metrics.find("orthogonality_error");
-    if (error != state->metrics.end()) {
+    const auto error = state->metrics->find("orthogonality_error");
+    if (error != state->metrics->end()) {
       totals_.max_orthogonality_error = std::max(totals_.max_orthogonality_error, error->second);
     }
   }
@@ -126,6 +125,9 @@ void CommitReporter::ReportNewCommits(const Node& node) {
   UpdateTimer(commits);
   if (commits.empty()) {
     std::vector<CommitRecord> uncommitted = node.GetUncommittedAfter(last_uncommitted_step_);
+    if (!uncommitted.empty())
+      timer_.AddUncommittedStep(uncommitted.back().step.value(),
+                                ConvertToSeconds(Clock::now() - start_time_));
     if (uncommitted.empty() && deferred_commits_.empty()) return;
     if (!uncommitted.empty()) last_uncommitted_step_ = uncommitted.back().step;
     return SubmitOrDeferReport(node, {}, std::move(uncommitted));
@@ -148,7 +150,7 @@ void CommitReporter::SubmitOrDeferReport(const Node& node, std::vector<CommitRec
 void CommitReporter::UpdateCreep(const Node& node, const std::vector<CommitRecord>& commits) {
   if (last_step_ == Step(0) && commits.front().step > Step(1)) {
     const auto task = std::make_shared<std::packaged_task<CreepDetector()>>(
-        std::bind_front(ReadStoredLosses, options_.state_directory, loss_creep_detector_));
+        std::bind_front(ReadStoredLosses, CreateStoreReader(), loss_creep_detector_));
     stored_losses_ = task->get_future();
     thread_.Submit([task] { (*task)(); });
   }
@@ -159,7 +161,7 @@ void CommitReporter::UpdateCreep(const Node& node, const std::vector<CommitRecor
   for (const CommitRecord& record : commits) loss_creep_detector_.AddLoss(record.step, record.loss);
   for (const Stage stage : node.GetHostedStages()) {
     if (const StateInfo* state = node.FindNewestStateInfo(stage)) {
-      boundary_creep_detector_.AddMetrics(stage, state->step, state->metrics);
+      boundary_creep_detector_.AddMetrics(stage, state->step, *state->metrics);
     }
   }
   boundary_creep_.clear();
@@ -225,7 +227,7 @@ void CommitReporter::WriteCommitFiles(const WorkerReport& report) {
   const std::vector<CommitRecord>& records =
       report.commits.empty() ? report.uncommitted : report.commits;
   if (records.empty() || records.front().step > run_report.GetLastStep() + 1) {
-    const StoreReader reader(GetPosixFileSystem(), options_.state_directory);
+    const StoreReader reader = CreateStoreReader();
     for (const CommitRecord& record : reader.ReadCommits(run_report.GetLastStep() + 1)) {
       run_report.AddRecoveredCommit(record);
     }
@@ -239,7 +241,8 @@ void CommitReporter::WriteCommitFiles(const WorkerReport& report) {
     }
   }
   for (const CommitRecord& record : report.uncommitted) run_report.AddUncommittedStep(record);
-  if (!report.commits.empty() || !report.uncommitted.empty()) return;
+  // The first step was computed before this report was opened.
+  if (!records.empty()) return run_report.StartClock();
   nlohmann::json summary = {{"sent_bytes", report.sent_bytes},
                             {"event_loop_cpu_seconds", report.event_loop_cpu_seconds},
                             {"max_resident_bytes", report.max_resident_bytes}};
@@ -254,6 +257,12 @@ void CommitReporter::WriteCommitFiles(const WorkerReport& report) {
     summary["jobs"][name] = {{"count", totals.count}, {"cpu_seconds", totals.cpu_seconds}};
   }
   run_report.WriteSummary(summary);
+}
+
+StoreReader CommitReporter::CreateStoreReader() const {
+  const RunHistory& history = options_.config.history;
+  return {GetPosixFileSystem(), options_.state_directory,
+          history.empty() ? RunHistory{{.run_id = run_id_}} : history};
 }
 
 RunReport& CommitReporter::OpenRunReport() {

@@ -7,6 +7,7 @@
 #include "base/job_thread.h"
 #include "protocol/node.h"
 #include "status/status_report.h"
+#include "store/store_reader.h"
 #include "trainer/creep_detector.h"
 #include "trainer/run_report.h"
 #include "worker/commit_timer.h"
@@ -41,6 +42,8 @@ class CommitReporter {
                     std::vector<CommitRecord> uncommitted = {});
   // These run on `thread_`.
   void WriteCommitFiles(const WorkerReport& report);
+  // Reads this process's run, even if the directory has recorded a later fork.
+  StoreReader CreateStoreReader() const;
   RunReport& OpenRunReport();
 
   const WorkerOptions& options_;

@@ -56,6 +56,18 @@ void CommitTimer::AddCommit(int64_t step, double time, bool is_backlog) {
   last_time_ = time;
 }
 
+void CommitTimer::AddUncommittedStep(int64_t step, double time) {
+  // Several steps arrive together only at a worker that is catching up.
+  if (step > std::max(last_uncommitted_step_, last_step_) + 1) uncommitted_step_rate_ = {};
+  last_uncommitted_step_ = step;
+  uncommitted_step_rate_.AddCommit(step, time);
+}
+
+std::optional<double> CommitTimer::EstimateStepSeconds() const {
+  const std::optional<double> step_seconds = step_rate_.EstimateStepSeconds();
+  return step_seconds ? step_seconds : uncommitted_step_rate_.EstimateStepSeconds();
+}
+
 std::optional<double> CommitTimer::EstimateIntervalSeconds() const {
   if (sample_count_ >= kMinMedianSampleCount) return step_rate_.GetArrivalSeconds();
   if (!stored_timing_) return last_interval_seconds_;

@@ -29,8 +29,11 @@ class CommitTimer {
   void RestoreTiming(const CommitTiming& timing, double commit_time);
   // `is_backlog`: the commits up to `step` come from the disk or from catching up.
   void AddCommit(int64_t step, double time, bool is_backlog);
+  // All stages have agreed on `step`, which commits with a later one.
+  void AddUncommittedStep(int64_t step, double time);
 
-  std::optional<double> EstimateStepSeconds() const { return step_rate_.EstimateStepSeconds(); }
+  // From the commits, or until there are two, from the steps between them.
+  std::optional<double> EstimateStepSeconds() const;
   std::optional<double> EstimateIntervalSeconds() const;
   std::optional<double> GetSecondsSinceCommit(double time) const;
   // While the interval is unknown, only a run in which some worker `has_error` becomes overdue.
@@ -42,6 +45,8 @@ class CommitTimer {
   std::optional<CommitTiming> stored_timing_;
   double stored_commit_time_ = 0;
   StepRate step_rate_;
+  StepRate uncommitted_step_rate_;
+  int64_t last_uncommitted_step_ = 0;
   int64_t sample_count_ = 0;
   int64_t last_step_ = 0;
   double last_time_ = 0;

@@ -27,18 +27,32 @@ bool HasDeclaredSize(const DataConfig& data) {
          std::ranges::all_of(data.validation, has_header);
 }
 
-// Returns those of the first join address that has any.
-std::vector<TokenFileList> QueryFileLists(const WorkerOptions& options) {
+// Returns those of the first join address that has a list of token files.
+InputRecord QueryInputs(const WorkerOptions& options) {
   const WorkerClient client(options.secret);
   for (const std::string& address : options.join_addresses) {
     try {
-      std::vector<TokenFileList> lists = ParseTokenFileLists(client.FetchInputs(address));
-      if (!lists.empty()) return lists;
+      InputRecord inputs = client.FetchInputs(address);
+      if (!ParseTokenFileLists(inputs).empty()) return inputs;
     } catch (const Error&) {
       continue;  // The worker reports the addresses that it cannot join.
     }
   }
   return {};
+}
+
+RunInputs OpenKnownInputs(const Config& config, const WorkerOptions& options, PeerData peers) {
+  // The launcher has computed the block digests of files in a bucket.
+  if (options.IsLaunched()) {
+    const std::filesystem::path output_directory = options.state_directory / ".." / "..";
+    InputRecord inputs = ReadStoredInputs(output_directory, InputKind::kBlockIndex);
+    if (!inputs.references.empty()) {
+      inputs.MergeRecord(ReadStoredInputs(output_directory, InputKind::kTokenFiles));
+      if (peers.inputs) inputs.MergeRecord(*peers.inputs);
+      peers.inputs = std::make_shared<const InputRecord>(std::move(inputs));
+    }
+  }
+  return OpenWorkerInputs(config, options.state_directory, peers.data_digest.has_value(), peers);
 }
 
 bool HasFileList(const std::filesystem::path& directory, std::optional<Digest> data_digest) {
@@ -48,17 +62,61 @@ bool HasFileList(const std::filesystem::path& directory, std::optional<Digest> d
 
 }  // namespace
 
+DataLoader::DataLoader(WorkerServices services, Config config, std::function<void()> on_change)
+    : services_(services), config_(std::move(config)), on_change_(std::move(on_change)) {
+  ReportRemoteOutages();
+}
+
+int64_t DataLoader::GetMaxDownloadSize() const {
+  // A worker of another stage receives the digests from stage 0, unless that takes far too long.
+  constexpr int64_t kMinDownloadBytesPerSecond = 5'000'000;
+  constexpr std::chrono::seconds kReplicationTimeout{60};
+  if (services_.options.stage <= 0) return peer_inputs_ ? std::numeric_limits<int64_t>::max() : 0;
+  return kMinDownloadBytesPerSecond *
+         std::chrono::floor<std::chrono::seconds>(Clock::now() - start_time_ - kReplicationTimeout)
+             .count();
+}
+
 Task<RunInputs> DataLoader::OpenInputs(std::optional<Digest> data_digest) {
-  const std::function<RunInputs()> open_inputs =
-      std::bind_front(OpenWorkerInputs, std::cref(config_), services_.options.state_directory,
-                      data_digest.has_value(), PeerData{data_digest, peer_file_lists_});
-  co_return co_await RunInBackground(thread_, open_inputs);
+  const WorkerOptions& options = services_.options;
+  std::string last_outage;
+  while (true) {
+    const PeerData peers{.data_digest = data_digest,
+                         .file_lists = peer_file_lists_,
+                         .inputs = peer_inputs_,
+                         .max_download_bytes = GetMaxDownloadSize()};
+    const std::function<RunInputs()> open_inputs =
+        std::bind_front(OpenKnownInputs, std::cref(config_), std::cref(options), peers);
+    bool lacks_index = false;
+    try {
+      co_return co_await RunInBackground(thread_, open_inputs);
+    } catch (const MissingIndexError&) {
+      if (options.stage > 0) throw;
+      lacks_index = true;
+    } catch (const RemoteOutageError& error) {
+      if (options.stage > 0) throw;
+      if (std::exchange(last_outage, error.what()) != error.what()) {
+        services_.console.PrintWarning("waiting for the bucket: " + last_outage);
+      }
+    }
+    if (lacks_index) {
+      co_await FetchFileLists();
+    } else {
+      co_await SleepFor(kMinRetryInterval);
+    }
+  }
 }
 
 Task<bool> DataLoader::FetchFileLists() {
-  const std::function<std::vector<TokenFileList>()> query_lists =
-      std::bind_front(QueryFileLists, std::cref(services_.options));
-  peer_file_lists_ = co_await RunInBackground(thread_, query_lists);
+  const std::function<InputRecord()> query_inputs =
+      std::bind_front(QueryInputs, std::cref(services_.options));
+  InputRecord inputs = co_await RunInBackground(thread_, query_inputs);
+  peer_file_lists_ = ParseTokenFileLists(inputs);
+  // Local files need nothing else, and a tokenizer is large.
+  if (std::ranges::count(inputs.references, InputKind::kBlockIndex, &InputReference::kind) == 0) {
+    inputs = {};
+  }
+  peer_inputs_ = std::make_shared<const InputRecord>(std::move(inputs));
   co_return !peer_file_lists_.empty();
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <chrono>
 #include <functional>
 #include <memory>
 #include <string>
@@ -17,8 +18,7 @@ class DataLoader {
  public:
   // `config` is that of the run whose steps the worker computes. `on_change` is called when data
   // that the worker can start without has been opened, or has a new error.
-  DataLoader(WorkerServices services, Config config, std::function<void()> on_change)
-      : services_(services), config_(std::move(config)), on_change_(std::move(on_change)) {}
+  DataLoader(WorkerServices services, Config config, std::function<void()> on_change);
 
   // Throws Error if the worker needs the data and cannot open it. Otherwise it goes on trying after
   // it has returned, also while the node runs.
@@ -36,8 +36,10 @@ class DataLoader {
   const std::string& error() const { return error_; }  // Why `dataset` is null.
 
  private:
-  // `data_digest` is that of the worker's run, if it is known.
+  // `data_digest` is that of the worker's run, if it is known. Waits while a bucket is unreachable.
   Task<RunInputs> OpenInputs(std::optional<Digest> data_digest);
+  // Returns the size of the largest source that the worker downloads to compute its block digests.
+  int64_t GetMaxDownloadSize() const;
   // If that fails for lack of a list of the run's files, asks the join addresses for one.
   Task<> OpenRequiredData();
   // Returns whether any of them had a list.
@@ -53,6 +55,8 @@ class DataLoader {
   std::shared_ptr<const Dataset> dataset_;
   std::string error_;
   std::vector<TokenFileList> peer_file_lists_;
+  std::shared_ptr<const InputRecord> peer_inputs_;  // Null until the peers have been asked.
+  const std::chrono::steady_clock::time_point start_time_ = std::chrono::steady_clock::now();
   JobThread thread_{"data"};  // A hung data mount must block no other job.
 };
 

@@ -1,8 +1,10 @@
 #include "worker/fork_check.h"
 
+#include "data/outage_scope.h"
 #include "data/tokenizer_record.h"
 #include "fork/run_selection.h"
 #include "stage/run_inputs.h"
+#include "worker/disk_check.h"
 #include "worker/startup_state.h"
 #include "worker/state_directory.h"
 
@@ -38,7 +40,7 @@ ForkCheck CheckFork(WorkerOptions options, const RunHistory& history) {
     check.tokenizer_digest = ReadRecordedTokenizer(options.state_directory).FindDigest();
   });
   // A disk that is short of space already must not prevent the fork that would need less.
-  const bool had_space = CatchError([&] { CheckWorkerDisk(options); }).empty();
+  const bool had_space = CatchError([&] { DiskCheck(options).CheckCapacity(); }).empty();
   check.error = CatchError([&] {
     ValidateHistory(history);
     options.config = FollowHistory(options.config, history);
@@ -51,11 +53,12 @@ ForkCheck CheckFork(WorkerOptions options, const RunHistory& history) {
                   options.config.definition.training.int8_version);
     }
     NodeOptions node = CreateNodeOptions(options);
-    check.warnings = SetResourceLimits(options, node);
+    SetResourceLimits(options, node);
     check.fork_capacity = ComputeStageCapacity(options);
-    if (had_space) CheckWorkerDisk(options);
+    if (had_space) DiskCheck(options).CheckCapacity();
   });
   if (!check.error.empty() || options.stage > 0) return check;
+  const FailOnOutageScope outage_scope;
   const std::string data_error =
       CatchError([&] { OpenRunInputs(options.config, options.state_directory); });
   check.has_data = data_error.empty();

@@ -3,116 +3,94 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <climits>
+#include <numeric>
 
-#include "protocol/durability/catch_up_planner.h"
-#include "stage/stage_context.h"
+#include "protocol/replica/memory_limits.h"
+#include "worker/memory_meter.h"
 
 namespace farpipe {
 namespace {
 
-constexpr size_t kResidentStateCount = kMaxUncommittedSteps + 1;
-// The steps from the last commit to the one being computed each have the replica's own sum, those
-// of its children or peers, and a merged one. Earlier steps keep a total for a lagging replica.
-constexpr size_t kEncodedSumCount =
-    (kResidentStateCount + 1) * (kTreeFanIn + 2) + CatchUpPlanner::kMaxLagSteps;
-// The width of an encoded sum beyond optimizer.gradient_bits.
-constexpr size_t kCarryBits = 4;
-// State transfers, and the block cache's slack.
-constexpr size_t kFixedBytes = size_t{512} << 20;
-// This part of the memory is left to the kernel, and to freed blocks that the allocator keeps.
-constexpr size_t kReserveDivisor = 4;
+// The program, its sessions and its tables.
+constexpr size_t kProcessBytes = size_t{40} << 20;
+// The blocks of states that are on their way between the disk and the network.
+constexpr size_t kMaxTransferBytes = size_t{128} << 20;
+// This part of a machine's or a control group's memory is left to the kernel.
+constexpr size_t kKernelDivisor = 16;
+// The part of the spare memory that may hold further messages.
+constexpr size_t kMessageDivisor = 4;
 
-// A stage's only replica keeps every message of both boundaries until the step is agreed.
-size_t EstimateMessageBytes(const StageContext& context) {
-  size_t size_bytes = 0;
-  for (const auto* codec : {&context.input_codec, &context.output_codec}) {
-    if (!codec->has_value()) continue;
-    const BoundaryLayout& layout = (*codec)->layout();
-    size_bytes += layout.forward.message_size_bytes + layout.backward.message_size_bytes;
+size_t ComputeProcessBytes(std::span<const MemorySizes> stages) {
+  const size_t state_bytes = std::ranges::max(stages, {}, &MemorySizes::state_bytes).state_bytes;
+  return kProcessBytes + MemoryMeter::kMinMarginBytes + std::min(kMaxTransferBytes, state_bytes);
+}
+
+// The lowest limit that a worker holds while it hosts `stages`.
+size_t ComputeMinWorkerBytes(std::span<const MemorySizes> stages, const RunDefinition& definition) {
+  const size_t size_bytes = ComputeMinMemoryBytes(stages, definition) + ComputeProcessBytes(stages);
+  return size_bytes + size_bytes / (MemoryMeter::kMarginDivisor - 1);
+}
+
+// The home stage, and then the others from the largest: a worker may be given any of them.
+std::vector<Stage> SortStages(std::span<const MemorySizes> sizes, const NodeOptions& options) {
+  std::vector<Stage> stages(sizes.size());
+  std::iota(stages.begin(), stages.end(), Stage(0));
+  std::ranges::stable_sort(stages, std::greater(), [&](Stage stage) {
+    return std::pair(options.has_home_stage && stage == options.stage,
+                     ComputeMinReplicaBytes(sizes[stage.value()], *options.definition));
+  });
+  return stages;
+}
+
+size_t ConvertToMib(size_t size_bytes) { return (size_bytes + (1 << 20) - 1) >> 20; }
+
+size_t ComputeLimitBytes(const MemoryOffer& offer, Stage stage, size_t min_bytes) {
+  const size_t usable_bytes = offer.process_bytes - offer.process_bytes / kKernelDivisor;
+  if (offer.is_share) return std::max(std::min(offer.memory_mib << 20, usable_bytes), min_bytes);
+  if (usable_bytes < min_bytes) {
+    throw Error(
+        "stage {} needs at least {} MiB of memory, but the worker may use only {} MiB; use a "
+        "larger machine, or lower its entry of model.layers_per_stage",
+        stage, ConvertToMib(min_bytes + min_bytes / (kKernelDivisor - 1)),
+        offer.process_bytes >> 20);
   }
-  const TrainingSettings& training = context.definition->training;
-  return (kResidentStateCount + training.update_delay) * training.microbatches * size_bytes;
+  if (offer.memory_mib == 0) return usable_bytes;
+  if (offer.memory_mib < ConvertToMib(min_bytes)) {
+    throw Error(
+        "stage {} needs at least {} MiB of memory, but --memory-mib is {}; raise it, or lower the "
+        "stage's entry of model.layers_per_stage",
+        stage, ConvertToMib(min_bytes), offer.memory_mib);
+  }
+  return std::min(offer.memory_mib << 20, usable_bytes);
 }
 
 }  // namespace
 
-WorkerMemory EstimateWorkerMemory(const StageEngine& engine, const RuntimeSettings& settings,
-                                  int thread_count) {
-  const size_t state_bytes = engine.GetStateSizeBytes();
-  const size_t activation_bytes = engine.GetActivationSizeBytes();
-  const size_t value_count = engine.context().sum_layout->GetValueCount();
-  const RunDefinition& definition = *engine.context().definition;
-  // By default, one microbatch per stage keeps the pipeline full.
-  const size_t budget_bytes = settings.activation_memory_mib < 0
-                                  ? definition.GetStageCount() * activation_bytes
-                                  : static_cast<size_t>(settings.activation_memory_mib) << 20;
-  const size_t slot_count =
-      std::max<size_t>(budget_bytes / std::max<size_t>(activation_bytes, 1), 1);
-  const size_t sum_bytes = value_count * sizeof(int64_t);
-  const size_t encoded_sum_bytes =
-      value_count * (definition.optimizer.gradient_bits + kCarryBits) / CHAR_BIT;
-  // In bf16, for the forward and for the backward pass.
-  const size_t packed_weight_bytes = 2 * value_count * sizeof(uint16_t);
-  // Each running weight-gradient task holds a RoundedGradient.
-  const size_t gradient_bytes =
-      std::min<size_t>(thread_count, slot_count) * value_count * sizeof(int16_t);
-  const size_t old_total_bytes = state_bytes;  // See CatchUpPlanner::kMaxExtendedLagSteps.
-  const size_t replica_bytes =
-      kResidentStateCount * (state_bytes + packed_weight_bytes) +
-      (definition.training.update_delay + 1) * sum_bytes + kEncodedSumCount * encoded_sum_bytes +
-      gradient_bytes + activation_bytes + old_total_bytes + EstimateMessageBytes(engine.context());
-  return {.min_bytes = 2 * state_bytes + sum_bytes + activation_bytes,
-          .max_bytes = replica_bytes + slot_count * activation_bytes + kFixedBytes,
-          .replica_bytes = replica_bytes,
-          .min_activation_bytes = budget_bytes};
+size_t ComputeStepMemoryBytes(const MemorySizes& sizes) {
+  return 2 * sizes.state_bytes + sizes.sum_bytes + sizes.activation_bytes;
 }
 
-void SetMemoryLimits(std::span<const WorkerMemory> stages, size_t memory_bytes,
+size_t ComputeBufferBytes(size_t limit_bytes, std::span<const MemorySizes> stages) {
+  return limit_bytes - limit_bytes / MemoryMeter::kMarginDivisor - ComputeProcessBytes(stages);
+}
+
+void SetMemoryLimits(const MemoryOffer& offer, std::span<const MemorySizes> sizes,
                      NodeOptions& options) {
-  options.min_activation_bytes = 0;
-  for (const WorkerMemory& stage : stages) {
-    options.replica_bytes = std::max(options.replica_bytes, stage.replica_bytes);
-    options.min_activation_bytes =
-        std::max(options.min_activation_bytes, stage.min_activation_bytes);
+  const RunDefinition& definition = *options.definition;
+  const std::vector<Stage> stages = SortStages(sizes, options);
+  std::vector<MemorySizes> hosted = {sizes[stages.front().value()]};
+  size_t min_bytes = ComputeMinWorkerBytes(hosted, definition);
+  options.memory_bytes = ComputeLimitBytes(offer, stages.front(), min_bytes);
+  int stage_count = 1;
+  for (; stage_count < std::min(definition.GetStageCount(), options.max_stage_count);
+       ++stage_count) {
+    hosted.push_back(sizes[stages[stage_count].value()]);
+    const size_t needed_bytes = ComputeMinWorkerBytes(hosted, definition);
+    if (needed_bytes > options.memory_bytes) break;
+    min_bytes = needed_bytes;
   }
-  const size_t usable_bytes = memory_bytes - memory_bytes / kReserveDivisor;
-  const size_t free_bytes = usable_bytes - std::min(usable_bytes / 4, kFixedBytes);
-  if (options.settings.activation_memory_mib < 0) {
-    options.min_activation_bytes = std::min(
-        options.min_activation_bytes, free_bytes - std::min(free_bytes, options.replica_bytes));
-  }
-  const size_t stage_bytes = free_bytes - std::min(free_bytes, options.min_activation_bytes);
-  options.max_stage_count = static_cast<int>(
-      std::clamp<size_t>(stage_bytes / options.replica_bytes, 1,
-                         std::min<size_t>(stages.size(), options.max_stage_count)));
-  options.memory_bytes = options.settings.activation_memory_mib < 0 ? free_bytes : 0;
-}
-
-std::optional<std::string> CheckMemoryOption(const WorkerMemory& memory, Stage stage,
-                                             const RuntimeSettings& settings, size_t memory_mib) {
-  const size_t needed_mib =
-      (memory.replica_bytes >> 20) + std::max(settings.activation_memory_mib, 0);
-  if (memory_mib == 0 || needed_mib <= memory_mib) return std::nullopt;
-  return fmt::format(
-      "stage {} needs up to {} MiB of memory, so this worker may exceed --memory-mib {}", stage,
-      needed_mib, memory_mib);
-}
-
-std::optional<std::string> CheckWorkerMemory(const WorkerMemory& memory, Stage stage,
-                                             size_t available_bytes) {
-  if (available_bytes < memory.min_bytes) {
-    throw Error(
-        "stage {} needs at least {} MiB of memory and up to {} MiB, but this process may use only "
-        "{} MiB; use a larger machine, or lower its entry of model.layers_per_stage",
-        stage, memory.min_bytes >> 20, memory.max_bytes >> 20, available_bytes >> 20);
-  }
-  if (available_bytes >= memory.max_bytes) return std::nullopt;
-  return fmt::format(
-      "stage {} needs up to {} MiB of memory, but this process may use only {} MiB, so the kernel "
-      "may kill it; use a larger machine, or lower training.microbatches or "
-      "runtime.activation_memory_mib",
-      stage, memory.max_bytes >> 20, available_bytes >> 20);
+  options.max_stage_count = stage_count;
+  options.max_message_bytes = (options.memory_bytes - min_bytes) / kMessageDivisor;
 }
 
 }  // namespace farpipe

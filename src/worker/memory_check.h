@@ -1,39 +1,29 @@
 #pragma once
 
 #include <cstddef>
-#include <optional>
-#include <span>
-#include <string>
 
-#include "config/runtime_settings.h"
 #include "protocol/node.h"
-#include "stage/stage_engine.h"
+#include "stage/memory_sizes.h"
 
 namespace farpipe {
 
-// The resident memory of a worker that computes its stage.
-struct WorkerMemory {
-  size_t min_bytes = 0;      // No step finishes with less.
-  size_t max_bytes = 0;      // The worst case of docs/sizing.md: a stall with a lagging replica.
-  size_t replica_bytes = 0;  // The part of it for states and sums, which each hosted stage needs.
-  size_t min_activation_bytes = 0;  // The part for activations, which the hosted stages share.
+// No step of the stage finishes with less, even if nothing fails.
+size_t ComputeStepMemoryBytes(const MemorySizes& sizes);
+
+// The part of a worker's limit that is left for the buffers of its replicas.
+size_t ComputeBufferBytes(size_t limit_bytes, std::span<const MemorySizes> stages);
+
+struct MemoryOffer {
+  size_t process_bytes = 0;  // See GetMemorySizeBytes.
+  size_t memory_mib = 0;     // --memory-mib, or 0.
+  // `memory_mib` is a share of one machine, whose workers do not all reach their peaks together.
+  bool is_share = false;
 };
 
-WorkerMemory EstimateWorkerMemory(const StageEngine& engine, const RuntimeSettings& settings,
-                                  int thread_count);
-
-// Sets how many stages a worker with `memory_bytes` may host, and its budget for activations.
-// `stages` has one element per stage, and any of them may be hosted.
-void SetMemoryLimits(std::span<const WorkerMemory> stages, size_t memory_bytes,
+// Sets the memory limits of `options`, and lowers its max_stage_count to the stages that fit.
+// Throws Error if `offer` is too small for a stage that the worker must be able to host. `sizes`
+// has every stage.
+void SetMemoryLimits(const MemoryOffer& offer, std::span<const MemorySizes> sizes,
                      NodeOptions& options);
-
-// Returns a warning if what --memory-mib cannot limit exceeds `memory_mib`, unless that is 0.
-std::optional<std::string> CheckMemoryOption(const WorkerMemory& memory, Stage stage,
-                                             const RuntimeSettings& settings, size_t memory_mib);
-
-// Throws Error if `available_bytes` is below the minimum, and returns a warning if it is below the
-// bound. A worker that runs out of memory costs only time, so it may try.
-std::optional<std::string> CheckWorkerMemory(const WorkerMemory& memory, Stage stage,
-                                             size_t available_bytes);
 
 }  // namespace farpipe

@@ -35,6 +35,7 @@ NodeRunner::NodeRunner(Dependencies dependencies, NodeOptions node_options)
           static_cast<uint64_t>(node_options.settings.event_log_mib) << 20,
           GetCurrentRunIndex(node_options.history))),
       reporter_(dependencies_.options, node_options),
+      memory_meter_(node_options.memory_bytes),
       advance_timer_(dependencies_.io_context) {
   const Transport& transport = dependencies_.transport;
   SubmitDisk([this, run = transport.GetRunIdentity(),
@@ -132,7 +133,7 @@ void NodeRunner::RunJob(const JobLabel& label, FunctionRef<Completion()> job,
   asio::post(dependencies_.io_context, [this, track, label, start, end = Clock::now(), cpu_seconds,
                                         borrowed_seconds, completion = std::move(completion)] {
     reporter_.AddJob(label, cpu_seconds);
-    if (track == TraceWriter::Track::kCompute) {
+    if (track == TraceWriter::Track::kCompute && label.update_part == UpdatePart::kNone) {
       // With the helpers' time, the duration does not depend on how many threads were free.
       using Seconds = std::chrono::duration<double>;
       speed_tracker_.AddJob(fmt::format("{} {}", label.name, label.stage),

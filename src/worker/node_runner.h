@@ -12,6 +12,7 @@
 #include "transport/transport.h"
 #include "worker/commit_reporter.h"
 #include "worker/console.h"
+#include "worker/memory_meter.h"
 #include "worker/speed_tracker.h"
 #include "worker/trace_writer.h"
 
@@ -56,6 +57,7 @@ class NodeRunner final : private Host {
   void InterceptActivation(SharedBytes& message) override;
   void SubmitCompute(JobLabel label, std::function<Completion(ThreadPool&)> job) override;
   void SubmitDisk(std::function<Completion(Store&)> job) override;
+  size_t MeasureMemoryBytes() override { return memory_meter_.MeasureUsedBytes(); }
   void RecordEvent(const Event& event) override;
   std::map<Stage, std::string> DescribeBoundaryCreep() const override {
     return reporter_.boundary_creep();
@@ -79,6 +81,7 @@ class NodeRunner final : private Host {
   std::unique_ptr<EventLogWriter> event_log_;
   CommitReporter reporter_;
   SpeedTracker speed_tracker_;
+  MemoryMeter memory_meter_;
   asio::steady_timer advance_timer_;
   bool is_advance_scheduled_ = false;
   bool has_ended_ = false;

@@ -58,28 +58,43 @@ Task<> QueryServer::RequestStop() {
   while (callbacks_.is_discovering_peers() || std::chrono::steady_clock::now() < fork_deadline_) {
     co_await SleepFor(kDiscoveryPollInterval);
   }
-  if (!workers_before_stop_) workers_before_stop_ = callbacks_.get_status(false).run.workers;
+  if (!workers_before_stop_) {
+    const RunStatus run = callbacks_.get_status(false).run;
+    workers_before_stop_ = run.workers;
+    RecordDiskErrors(run);
+  }
   callbacks_.request_stop();
 }
 
+void QueryServer::RecordDiskErrors(const RunStatus& run) {
+  for (const WorkerStatus& worker : run.workers) {
+    const auto condition = run.conditions.find(worker.name);
+    if (condition == run.conditions.end()) continue;  // It is unreachable.
+    disk_errors_.erase(worker.name);
+    if (condition->second.has_disk_error) disk_errors_.emplace(worker.name, worker.error);
+  }
+}
+
 void QueryServer::OnSessionClosed(const WorkerName& peer, const std::string& reason) {
-  if (!workers_before_stop_ || reason == kLocalDisconnectReason) neighbors_.erase(peer);
+  if (!workers_before_stop_ || reason == kLocalDisconnectReason) {
+    neighbors_.erase(peer);
+  } else {
+    // A disk may have exceeded runtime.disk_timeout_ms while the stop waited for it.
+    RecordDiskErrors(callbacks_.get_status(false).run);
+  }
 }
 
 void QueryServer::AnswerStopQueries(const std::string& error,
                                     const std::set<WorkerName>& stopped_peers) {
   if (stop_responders_.empty()) return;
   StatusReport report = callbacks_.get_status(false);
+  RecordDiskErrors(report.run);
   // By now, the workers that have obeyed are unreachable too.
-  const std::vector<WorkerStatus> current_workers = report.run.workers;
   if (workers_before_stop_) report.run.workers = *workers_before_stop_;
   for (WorkerStatus& worker : report.run.workers) {
-    // A disk may have exceeded runtime.disk_timeout_ms while the stop waited for it.
-    const auto condition = report.run.conditions.find(worker.name);
-    const auto current = std::ranges::find(current_workers, worker.name, &WorkerStatus::name);
-    if (condition != report.run.conditions.end() && condition->second.has_disk_error &&
-        current != current_workers.end() && !current->error.empty()) {
-      worker.error = current->error;
+    if (const auto disk_error = disk_errors_.find(worker.name); disk_error != disk_errors_.end()) {
+      report.run.conditions[worker.name].has_disk_error = true;
+      if (!disk_error->second.empty()) worker.error = disk_error->second;
     }
     if (stopped_peers.contains(worker.name)) {
       worker.state = kStoppedState;
@@ -208,6 +223,11 @@ void QueryServer::HandleQuery(const ForkCheckQuery& query, const QueryResponder&
   SubmitDiskJob([check = callbacks_.create_fork_check(
                      query.history)] { return SharedBytes(Serialize(check())); },
                 respond);
+}
+
+void QueryServer::HandleQuery(const ForgetQuery& query, const QueryResponder& respond) const {
+  for (const WorkerName& name : query.names) callbacks_.forget_worker(name);
+  respond({});
 }
 
 std::function<void()> QueryServer::CreateDiskJob(std::function<SharedBytes()> read_disk,

@@ -32,7 +32,8 @@ class QueryServer {
     // Whether the worker has just started, and may know only a part of its run.
     std::function<bool()> is_discovering_peers;
     std::function<bool()> is_stopping;
-    std::function<void(const PinSet&)> add_pins;  // See Node::AddPins.
+    std::function<void(const PinSet&)> add_pins;           // See Node::AddPins.
+    std::function<void(const WorkerName&)> forget_worker;  // See Node::ForgetWorker.
   };
 
   QueryServer(asio::io_context& io_context, const std::filesystem::path& state_directory,
@@ -42,6 +43,7 @@ class QueryServer {
   void HandleRequest(const SharedBytes& request, const QueryResponder& respond);
   void OnRelayedQuery(const WorkerName& source, const RelayedQuery& message);
   void OnSessionOpened(const WorkerName& peer) { neighbors_.insert(peer); }
+  // Call before the node learns of it.
   void OnSessionClosed(const WorkerName& peer, const std::string& reason);
   // Call when the sessions have ended. With an `error`, the stop has failed. `stopped_peers` have
   // confirmed it.
@@ -55,6 +57,8 @@ class QueryServer {
 
  private:
   Task<> RequestStop();
+  // Updates `disk_errors_` for the reachable workers of `run`.
+  void RecordDiskErrors(const RunStatus& run);
   Task<> RunAfterDiscovery(std::function<void()> action) const;
   // Runs on the disk thread. The progress of one job counts for those that wait behind it.
   void ReportDiskProgress();
@@ -67,6 +71,7 @@ class QueryServer {
   void HandleQuery(const ForkCheckQuery& query, const QueryResponder& respond);
   void HandleQuery(const LeaseQuery& query, const QueryResponder& respond);
   void HandleQuery(const PinQuery& query, const QueryResponder& respond);
+  void HandleQuery(const ForgetQuery& query, const QueryResponder& respond) const;
   // Returns a job for another thread that responds with the result or the error of `read_disk`.
   std::function<void()> CreateDiskJob(std::function<SharedBytes()> read_disk,
                                       QueryResponder respond);
@@ -80,6 +85,8 @@ class QueryServer {
   LeaseTable leases_;
   std::vector<QueryResponder> stop_responders_;
   std::optional<std::vector<WorkerStatus>> workers_before_stop_;
+  // The last known since the stop request. A status has none for a peer that has already exited.
+  std::map<WorkerName, std::string> disk_errors_;
   // Of the open sessions, and of those that have ended since the stop request.
   std::set<WorkerName> neighbors_;
   // Until then, a fork that has found this worker not stopping may still start.

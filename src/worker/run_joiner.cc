@@ -51,11 +51,15 @@ RunJoiner::RunJoiner(WorkerServices services, WorkerEndpoint& endpoint, DataLoad
       start_time_(GetMonotonicTime()),
       selector_(std::move(selector_options), start_time_) {}
 
+void RunJoiner::OnSessionOpened() { ApplySelection(); }
+
 Task<> RunJoiner::JoinRun(std::string fork_error, bool needs_data) {
   const std::function<Task<>()> open_listeners = std::bind_front(OpenListeners, &endpoint_);
   const std::function<Task<>()> check_fork = std::bind_front(ThrowForkError, fork_error);
   const std::function<Task<>()> open_data = std::bind_front(&RunJoiner::OpenData, this);
   co_await WaitForResource("its address", open_listeners);
+  const std::string archive_error = co_await restorer_.RestoreStage(selector_.options());
+  if (!archive_error.empty()) selector_.SetNewRunError(archive_error);
   if (needs_data && selector_.GetOwnError().empty()) {
     co_await WaitForResource("a fork that it can run", check_fork);
     co_await WaitForResource(kDataResource, open_data);
@@ -190,10 +194,18 @@ void RunJoiner::ApplySelection() {
   }
 }
 
+void RunJoiner::ObserveNode(const Node& node) {
+  const Step step = node.GetCommittedStep();
+  selector_.OnCommittedStep(step);
+  selector_.SetJoinedWorkers(step == Step(0) ? node.ListJoinedWorkers()
+                                             : std::map<std::string, WorkerName>());
+}
+
 JoinState RunJoiner::GetJoinState() const { return selector_.GetJoinState(GetMonotonicTime()); }
 
 std::string RunJoiner::OnHello(const Hello& hello, bool is_dialled) {
   if (services_.exit.HasBegun()) return "this worker is exiting";
+  restorer_.OnHello(hello);
   if (!is_opening_peer_files_ && HasUnknownData(hello) &&
       std::exchange(peer_data_digest_, hello.run.data_digest) != hello.run.data_digest) {
     is_opening_peer_files_ = true;

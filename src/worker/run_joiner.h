@@ -3,6 +3,8 @@
 #include <functional>
 #include <string>
 
+#include "protocol/node.h"
+#include "worker/archive_restorer.h"
 #include "worker/conflict_tracker.h"
 #include "worker/data_loader.h"
 #include "worker/run_selector.h"
@@ -29,10 +31,10 @@ class RunJoiner {
   void OnConnectFailed(const std::string& address, ConnectFailure failure,
                        const std::string& reason);
   void OnOtherProtocolVersion() { selector_.OnOtherProtocolVersion(); }
-  void OnSessionOpened() { ApplySelection(); }
+  void OnSessionOpened();
   // The worker has no home stage, and has opened its data after its start.
   void OnLateData();
-  void OnCommittedStep(Step step) { selector_.OnCommittedStep(step); }
+  void ObserveNode(const Node& node);
 
   // Durably follows the fork that a client requests. Throws Error.
   void StartFork(const RunHistory& history);
@@ -64,6 +66,9 @@ class RunJoiner {
   const Time start_time_;
   RunSelector selector_;
   ConflictTracker conflicts_;
+  ArchiveRestorer restorer_{services_,
+                            {std::bind_front(&RunJoiner::SetWaitingFor, this),
+                             std::bind_front(&RunJoiner::DialJoinAddresses, this)}};
   std::string waiting_for_;                 // Empty once the listeners and the data are open.
   std::string wait_reason_;                 // Of the selector's last decision.
   std::optional<Digest> peer_data_digest_;  // Of the last OpenPeerFiles.

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "config/run_definition.h"
+#include "worker/state_directory.h"
 
 namespace farpipe {
 namespace {
@@ -16,6 +17,8 @@ using std::chrono::seconds;
 
 // After this time, the join addresses that Admission has not selected yet are dialled at once.
 constexpr Duration kMaxFirstDialDelay = seconds(2);
+// A worker that leaves its search to a crowded one has the rest of kRunSearchTimeout for its own.
+constexpr Duration kMaxDelegationDuration = kRunSearchTimeout - seconds(6);
 // A running peer may be about to adopt the fork that explains this worker's arguments.
 constexpr Duration kArgumentRefusalDelay = seconds(3);
 // Of two new workers with different settings, the one that started later exits first.
@@ -86,6 +89,11 @@ bool RunSelector::AcceptsFork(const RunIdentity& local, const RunIdentity& fork)
 }
 
 JoinState RunSelector::GetJoinState(Time now) const {
+  std::map<std::string, std::optional<WorkerName>> join_addresses;
+  if (!HasHistory() && !options_.is_launched) {
+    for (const std::string& address : options_.join_addresses) join_addresses[address];
+    for (const auto& [address, name] : joined_workers_) join_addresses[address] = name;
+  }
   return {.has_history = HasHistory(),
           .is_history_damaged = options_.is_history_damaged,
           .is_running = is_running_,
@@ -93,7 +101,10 @@ JoinState RunSelector::GetJoinState(Time now) const {
           .search_results = search_results_,
           .has_found_run = !found_run_.empty(),
           .may_start_new_run = MayStartNewRun(),
+          .join_addresses = std::move(join_addresses),
+          .is_crowded = IsCrowded(),
           .given_settings = options_.given_settings,
+          .retention = options_.retention,
           .committed_step = committed_step_,
           .run_age_us = HasOwnRun() ? (now - run_start_time_).count() : 0,
           .is_new_run = options_.is_new_run};
@@ -112,6 +123,40 @@ void RunSelector::MergeSearch(const Hello& hello, bool is_dialled) {
   for (const auto& [name, is_complete] : peer.search_results) {
     if (name != options_.name) search_results_[name] |= is_complete;
   }
+  if (!is_dialled) return;
+  for (const auto& [address, name] : peer.join_addresses) {
+    if (!name || *name == options_.name) continue;
+    admission_.RecordAnswer(address);
+    search_results_[*name] = true;
+  }
+}
+
+// If all workers of a large cluster asked every join address, and again until those had asked each
+// other, the handshakes would take those few machines minutes (journal/thousand-workers.md).
+void RunSelector::ObserveCrowding(const RunIdentity& local, const Hello& hello, bool is_dialled) {
+  if (!is_dialled) {
+    if (!IsCrowded()) joiner_names_.insert(hello.name);
+    if (IsCrowded()) admission_.DisableBackoff();
+    return;
+  }
+  const JoinState& peer = hello.join_state;
+  // The peer may be waiting for a worker that has dialled this one, or for this one's data.
+  const bool is_needed = !joiner_names_.empty() ||
+                         (peer.may_start_new_run && local.data_digest && !hello.run.data_digest);
+  if (peer.is_crowded && !is_needed && !HasOwnRun() && search_start_time_ &&
+      std::ranges::all_of(options_.join_addresses, [&](const std::string& address) {
+        return peer.join_addresses.contains(address);
+      })) {
+    admission_.DelegateSearch(*search_start_time_ + kMaxDelegationDuration);
+  }
+}
+
+bool RunSelector::HasEndedSearch(const JoinState& peer) const {
+  return peer.may_start_new_run || peer.is_running ||
+         (!peer.has_found_run && !peer.join_addresses.empty() &&
+          std::ranges::all_of(peer.join_addresses, [&](const auto& entry) {
+            return joined_workers_.contains(entry.first);
+          }));
 }
 
 void RunSelector::UpdateSearch(Time now) {
@@ -181,7 +226,7 @@ Decision RunSelector::ComparePeerWithOwnRun(const RunIdentity& local, const Hell
     }
     return WaitFor(fmt::format("{} has no run that explains this worker's arguments", hello.name));
   }
-  if (!HasHistory() && !peer.has_history && !peer.is_running && !peer.may_start_new_run) {
+  if (!HasHistory() && !peer.has_history && !HasEndedSearch(peer)) {
     return WaitFor(fmt::format("{} is still asking its --join addresses for a run", hello.name));
   }
   return ProceedUnlessWaiting(hello);
@@ -203,6 +248,13 @@ Decision RunSelector::ConsiderPeerHistory(const RunIdentity& local, const Hello&
                                                                     : Duration(kRunSearchTimeout),
                        now);
     }
+    return WaitFor(reason);
+  }
+  if (!options_.retention_error.empty() && !options_.is_history_damaged &&
+      !RetainsAtMost(options_.retention, hello.join_state.retention)) {
+    const std::string reason =
+        fmt::format("{}, and worker {} retains fewer", options_.retention_error, hello.name);
+    if (hello.join_state.is_running) RefuseAfterDelay(reason, kArgumentRefusalDelay, now);
     return WaitFor(reason);
   }
   if (!AreSameRun(local, hello.run) || !GetOwnError().empty()) return AdoptRunOf(hello);
@@ -267,13 +319,14 @@ Decision RunSelector::OnHello(const RunIdentity& local, const Hello& hello, bool
                                             : ConsiderNewRun(local, hello, is_dialled, now);
   }
   if (decision.action != Action::kWait) MergeRunAge(hello.join_state, now);
+  if (!is_dialled || decision.action == Action::kWait) ObserveCrowding(local, hello, is_dialled);
   return decision;
 }
 
 std::vector<std::string> RunSelector::SelectAddresses(Time now) {
   std::vector<std::string> addresses;
   if (has_met_peer_ && search_start_time_ && now > *search_start_time_ + kMaxFirstDialDelay &&
-      !std::exchange(has_dialled_all_, true)) {
+      !admission_.IsDelegating(now) && !std::exchange(has_dialled_all_, true)) {
     addresses = admission_.ListUnaskedAddresses();
   }
   if (const auto address = admission_.SelectAddress(now)) addresses.push_back(*address);

@@ -3,6 +3,7 @@
 #include <functional>
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -14,6 +15,9 @@ namespace farpipe {
 // A worker without a stored run retries its join addresses for this long before it starts a new run
 // without their answers.
 inline constexpr std::chrono::seconds kRunSearchTimeout{30};
+
+// See JoinState::is_crowded.
+inline constexpr size_t kMinCrowdedJoinerCount = 32;
 
 struct RunSelectorOptions {
   WorkerName name;
@@ -37,6 +41,9 @@ struct RunSelectorOptions {
   // Returns why a worker without a stored history must not adopt a peer's, or an empty string. The
   // digest is that of the worker's own data, if it has opened any.
   std::function<std::string(const RunHistory&, std::optional<Digest>)> find_history_error;
+  RetentionPolicy retention;
+  // If not empty, a worker without a stored run joins only through a peer that retains as much.
+  std::string retention_error;
   Duration run_age{};       // Of the stored run.
   bool is_new_run = false;  // The stored run is the new one that this worker has just adopted.
 
@@ -51,7 +58,7 @@ struct RunSelectorOptions {
 // - A worker with a stored history runs that history, or a peer's extension of it.
 // - A worker without one adopts a peer's. It starts a new run only if no worker that it joins,
 //   directly or not, is known to have a history, and each has answered or kRunSearchTimeout is
-//   over.
+//   over. A running worker answers for the members of its run.
 // - Arguments are refused only by a running peer's history, after every join address has answered.
 //   A worker without a history waits for those answers for kRunSearchTimeout.
 class RunSelector {
@@ -81,6 +88,10 @@ class RunSelector {
                        const std::string& reason, Time now);
   void OnOtherProtocolVersion();
   void OnCommittedStep(Step step) { committed_step_ = step; }
+  // See Node::ListJoinedWorkers.
+  void SetJoinedWorkers(std::map<std::string, WorkerName> names) {
+    joined_workers_ = std::move(names);
+  }
 
   // Returns the join addresses to dial now. The node dials once it has started.
   std::vector<std::string> SelectAddresses(Time now);
@@ -102,6 +113,10 @@ class RunSelector {
   bool MayStartNewRun() const { return search_end_time_ && found_run_.empty(); }
   void MergeSearch(const Hello& hello, bool is_dialled);
   void UpdateSearch(Time now);
+  void ObserveCrowding(const RunIdentity& local, const Hello& hello, bool is_dialled);
+  bool IsCrowded() const { return joiner_names_.size() >= kMinCrowdedJoinerCount; }
+  // Whether the search of `peer` has ended, or will when it reads this worker's hello.
+  bool HasEndedSearch(const JoinState& peer) const;
   void MergeRunAge(const JoinState& peer, Time now);
   // OnHello for a worker with a run, for one without that meets a history, and for two without.
   Decision ComparePeerWithOwnRun(const RunIdentity& local, const Hello& hello, Time now);
@@ -117,6 +132,8 @@ class RunSelector {
   Time run_start_time_;
   bool is_running_ = false;
   Step committed_step_;
+  std::map<std::string, WorkerName> joined_workers_;
+  std::set<WorkerName> joiner_names_;  // Of the first workers that have dialled this one.
 
   std::optional<Time> search_start_time_;
   std::optional<Time> search_end_time_;

@@ -5,6 +5,7 @@
 #include <nlohmann/json.hpp>
 #include <random>
 
+#include "base/url_check.h"
 #include "fork/fork_changes.h"
 #include "fork/retained_commits.h"
 #include "fork/run_selection.h"
@@ -34,7 +35,8 @@ Duration ReadRunAge(const fs::path& state_directory) {
 // that waits for it only needs some valid definition that has the given settings.
 Config CompleteForNewWorker(Config config, std::string& new_run_error) {
   const std::string weights_path = config.data.initial_weights;
-  if (std::error_code error; !weights_path.empty() && !fs::exists(weights_path, error)) {
+  if (std::error_code error;
+      !weights_path.empty() && !IsS3Url(weights_path) && !fs::exists(weights_path, error)) {
     new_run_error = fmt::format("data.initial_weights: {}{}", weights_path,
                                 error ? ": " + error.message() : " does not exist");
     config.data.initial_weights.clear();
@@ -188,6 +190,7 @@ StartupRun ReadStartupRun(const WorkerOptions& options) {
   } else {
     run.selector.run_age = ReadRunAge(options.state_directory);
     const std::string error = SelectStoredRun(options, history, run);
+    run.selector.find_history_error = std::bind_front(FindHistoryError, run.config);
     if (NeedsInt8Fork(options, run.config.definition)) {
       run.is_paused = true;
       run.pause_reason = DescribeRetiredInt8(GetForkTarget(options));

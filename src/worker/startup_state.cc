@@ -2,19 +2,21 @@
 
 #include <random>
 
+#include "archive/archive_restore.h"
 #include "base/memory_size.h"
 #include "base/serialize.h"
 #include "fork/run_selection.h"
 #include "model/fingerprint.h"
 #include "protocol/context.h"
+#include "protocol/network_thread_count.h"
 #include "stage/run_inputs.h"
 #include "stage/stage_engine.h"
-#include "store/free_space.h"
 #include "store/legacy_layout.h"
 #include "store/report_views.h"
 #include "store/run_directory.h"
 #include "trainer/model_size.h"
 #include "transport/socket.h"
+#include "worker/disk_check.h"
 #include "worker/machine_id.h"
 #include "worker/memory_check.h"
 #include "worker/startup_run.h"
@@ -69,45 +71,6 @@ void RefuseNewRun(const std::optional<std::string>& error, RunSelectorOptions& s
   }
 }
 
-std::vector<uint64_t> ListStateSizes(const Config& config) {
-  const auto definition = std::make_shared<const RunDefinition>(config.definition);
-  std::vector<uint64_t> sizes_bytes;
-  for (Stage stage; stage < Stage(definition->GetStageCount()); ++stage) {
-    sizes_bytes.push_back(StageEngine(definition, Digest(), stage, nullptr).GetStateSizeBytes());
-  }
-  return sizes_bytes;
-}
-
-// `state_size_bytes` is the sum over the stages whose snapshots the worker stores. As its site's
-// only worker, it also gets the final step and the origins of all other stages.
-uint64_t EstimateRequiredBytes(const Config& config, uint64_t state_size_bytes) {
-  const auto policy = CreateRetentionPolicy(config.runtime, config.definition, config.history);
-  uint64_t total_bytes = 0;
-  for (const uint64_t size_bytes : ListStateSizes(config)) total_bytes += size_bytes;
-  const uint64_t other_bytes = total_bytes - std::min(total_bytes, state_size_bytes);
-  return EstimateCheckpointBytes(policy, state_size_bytes, kMaxTransientStepCount) +
-         other_bytes * (1 + policy.origin_steps.size()) +
-         (static_cast<uint64_t>(config.runtime.event_log_mib) << 20);
-}
-
-// CheckStateDirectoryCapacity covers the worker's first stage and kMaxCopyStageCount others.
-int CountStorableStages(const WorkerOptions& options,
-                        const std::vector<uint64_t>& state_sizes_bytes) {
-  const uint64_t max_size_bytes =
-      *std::max_element(state_sizes_bytes.begin(), state_sizes_bytes.end());
-  for (size_t count = state_sizes_bytes.size(); count > kMaxCopyStageCount + 1; --count) {
-    try {
-      CheckStateDirectoryCapacity(options.state_directory,
-                                  EstimateRequiredBytes(options.config, count * max_size_bytes),
-                                  options.config);
-      return static_cast<int>(count);
-    } catch (const Error&) {
-      continue;
-    }
-  }
-  return kMaxCopyStageCount + 1;
-}
-
 // A copy of a state directory has another path or host, or a worker with another name. The port
 // that is listened on may change between starts.
 Digest ComputeDirectoryId(const WorkerOptions& options) {
@@ -138,36 +101,12 @@ NodeOptions CreateNodeOptions(const WorkerOptions& options) {
           .settings = config.runtime};
 }
 
-std::vector<std::string> SetResourceLimits(const WorkerOptions& options, NodeOptions& node) {
-  const Config& config = options.config;
+void SetResourceLimits(const WorkerOptions& options, NodeOptions& node) {
   CheckWeightsFitMemory(*node.definition, {node.stage});
-  std::vector<WorkerMemory> memories;
-  std::vector<std::string> warnings;
-  for (Stage stage; stage < Stage(config.definition.GetStageCount()); ++stage) {
-    const StageEngine engine(node.definition, Digest(), stage, /*dataset=*/nullptr);
-    memories.push_back(EstimateWorkerMemory(engine, config.runtime, options.thread_count));
-    if (node.has_home_stage && stage != node.stage) continue;
-    if (auto warning =
-            CheckMemoryOption(memories.back(), stage, config.runtime, options.memory_mib)) {
-      warnings = {*warning};
-    }
-    if (auto warning = CheckWorkerMemory(memories.back(), stage, GetMemorySizeBytes())) {
-      warnings = {*warning};
-    }
-  }
-  node.max_stage_count = CountStorableStages(options, ListStateSizes(config));
+  node.max_stage_count = DiskCheck(options).CountStorableStages();
   node.max_stored_stage_count = node.max_stage_count;
-  SetMemoryLimits(memories,
-                  options.memory_mib > 0 ? options.memory_mib << 20 : GetMemorySizeBytes(), node);
-  return warnings;
-}
-
-void CheckWorkerDisk(const WorkerOptions& options) {
-  const uint64_t state_size_bytes =
-      SumOwnAndCopiedStateBytes(ListStateSizes(options.config), Stage(std::max(options.stage, 0)));
-  CheckStateDirectoryCapacity(options.state_directory,
-                              EstimateRequiredBytes(options.config, state_size_bytes),
-                              options.config);
+  SetMemoryLimits({GetMemorySizeBytes(), options.memory_mib, options.IsLaunched()},
+                  ListMemorySizes(node.definition, options.thread_count), node);
 }
 
 StartupState LoadStartupState(WorkerOptions& options, bool is_dry_run) {
@@ -204,13 +143,14 @@ StartupState LoadStartupState(WorkerOptions& options, bool is_dry_run) {
       .peer_timeout = std::chrono::milliseconds(config.runtime.peer_timeout_ms),
       .socket_buffer_bytes = config.runtime.socket_buffer_bytes,
       .proxy_address = options.proxy_address,
-      .no_proxy_addresses = {options.no_proxy_addresses.begin(), options.no_proxy_addresses.end()}};
+      .no_proxy_addresses = {options.no_proxy_addresses.begin(), options.no_proxy_addresses.end()},
+      .network_thread_count = CountNetworkThreads(options.thread_count)};
   // The connections of a launched worker end on this machine.
   std::ranges::copy(ListSocketWarnings(config.runtime.socket_buffer_bytes,
                                        /*needs_bbr=*/!options.IsLaunched()),
                     std::back_inserter(state.warnings));
   try {
-    std::ranges::copy(SetResourceLimits(options, state.node), std::back_inserter(state.warnings));
+    SetResourceLimits(options, state.node);
   } catch (const Error& error) {
     // A worker that exited could not follow the fork that undoes this one.
     if (config.history.empty()) throw;
@@ -220,6 +160,8 @@ StartupState LoadStartupState(WorkerOptions& options, bool is_dry_run) {
   if (selector.is_history_damaged) GetPosixFileSystem().LockDirectory(options.state_directory);
   selector.has_stored_run = selector.is_history_damaged ||
                             InspectStateDirectory(options.state_directory, state.transport.run);
+  selector.retention = CreateRetentionPolicy(config.runtime, config.definition, config.history);
+  selector.retention_error = excess_retention.value_or("");
   // A weak secret starts no run, but an existing run keeps it, also on its new workers.
   const std::optional<std::string> weakness = DescribeWeakSecret(options.secret);
   if (weakness) state.warnings.push_back(*weakness);
@@ -230,10 +172,15 @@ StartupState LoadStartupState(WorkerOptions& options, bool is_dry_run) {
         "this container has its own boot ID, so it counts as a separate machine; give all workers "
         "of one host the same --machine");
   }
-  if (const std::string error = selector.FindStartError(); !error.empty()) throw Error("{}", error);
+  // The archive may have a run that explains the arguments. If not, RunSelector refuses them.
+  const bool reads_archive =
+      !config.runtime.archive.empty() && NeedsRestore(options.state_directory);
+  if (const std::string error = selector.FindStartError(); !error.empty() && !reads_archive) {
+    throw Error("{}", error);
+  }
   if (!is_dry_run) ActivateFork(options);
   try {
-    CheckWorkerDisk(options);
+    DiskCheck(options).CheckCapacity();
   } catch (const Error& error) {
     if (!selector.has_stored_run) throw;
     state.warnings.emplace_back(error.what());  // The node retries failed writes, and reports them.
@@ -242,10 +189,10 @@ StartupState LoadStartupState(WorkerOptions& options, bool is_dry_run) {
 }
 
 std::function<int()> CreateStageCounter(const WorkerOptions& options, NodeOptions node) {
-  return [&options, node = std::move(node), sizes_bytes = ListStateSizes(options.config),
-          storable_count = 0, max_stage_count = 0]() mutable {
+  return [&options, node = std::move(node), disk = DiskCheck(options), storable_count = 0,
+          max_stage_count = 0]() mutable {
     try {
-      if (const int count = CountStorableStages(options, sizes_bytes); count > storable_count) {
+      if (const int count = disk.CountStorableStages(); count > storable_count) {
         SetResourceLimits(options, node);
         storable_count = count;
         max_stage_count = std::max(max_stage_count, node.max_stage_count);

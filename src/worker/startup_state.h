@@ -31,9 +31,8 @@ StartupState LoadStartupState(WorkerOptions& options, bool is_dry_run = false);
 
 // Parts of the above, for a complete `options.config`.
 NodeOptions CreateNodeOptions(const WorkerOptions& options);
-// Returns warnings. Throws Error if the memory does not suffice.
-std::vector<std::string> SetResourceLimits(const WorkerOptions& options, NodeOptions& node);
-void CheckWorkerDisk(const WorkerOptions& options);
+// Throws Error if the memory does not suffice.
+void SetResourceLimits(const WorkerOptions& options, NodeOptions& node);
 
 // Returns a function that computes NodeOptions::max_stage_count from the free disk space at each
 // call. Its results never decrease. `options` must outlive it.

@@ -2,11 +2,8 @@
 
 #include <unistd.h>
 
-#include <cstring>
-
 #include "base/text_file.h"
 #include "client/run_locator.h"
-#include "store/free_space.h"
 #include "store/retention_files.h"
 #include "store/run_directory.h"
 #include "store/state_directories.h"
@@ -19,14 +16,6 @@ namespace fs = std::filesystem;
 // An Inventory takes about 350 to 550 bytes per checkpoint, and must fit kMaxFrameHeaderBytes. The
 // remainder is for pins and uncommitted steps.
 constexpr int64_t kMaxRetainedCount = 1500;
-
-void CheckIsWritable(const fs::path& directory) {
-  fs::path ancestor = fs::absolute(directory);
-  while (!fs::exists(ancestor)) ancestor = ancestor.parent_path();
-  if (access((ancestor / "").c_str(), W_OK | X_OK) != 0) {
-    throw Error("cannot write to {}: {}", ancestor.string(), std::strerror(errno));
-  }
-}
 
 }  // namespace
 
@@ -53,11 +42,9 @@ bool InspectStateDirectory(const fs::path& directory, RunIdentity& run) {
   return HasStoredRun(directory);
 }
 
-void CheckStateDirectoryCapacity(const fs::path& directory, uint64_t required_bytes,
-                                 const Config& config) {
-  CheckIsWritable(directory);
-  CheckFreeSpace(GetPosixFileSystem(), directory, required_bytes, config.history,
-                 CreateRetentionPolicy(config.runtime, config.definition, config.history));
+bool RetainsAtMost(const RetentionPolicy& policy, const RetentionPolicy& other) {
+  return policy.keep_snapshots <= other.keep_snapshots && policy.keep_last <= other.keep_last &&
+         policy.snapshot_every >= other.snapshot_every;
 }
 
 std::optional<std::string> DescribeExcessRetention(const fs::path& directory,
@@ -65,11 +52,7 @@ std::optional<std::string> DescribeExcessRetention(const fs::path& directory,
   const auto policy = CreateRetentionPolicy(config.runtime, config.definition, config.history);
   if (policy.GetMaxRetainedCount() <= kMaxRetainedCount) return std::nullopt;
   if (const auto previous = RetentionFiles(GetPosixFileSystem(), directory).ReadPolicy()) {
-    if (policy.keep_snapshots <= previous->keep_snapshots &&
-        policy.keep_last <= previous->keep_last &&
-        policy.snapshot_every >= previous->snapshot_every) {
-      return std::nullopt;
-    }
+    if (RetainsAtMost(policy, *previous)) return std::nullopt;
   } else if (HasStoredRun(directory)) {
     return std::nullopt;
   }

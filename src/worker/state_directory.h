@@ -6,6 +6,7 @@
 #include <string>
 
 #include "config/config.h"
+#include "store/retention_policy.h"
 #include "transport/handshake.h"
 
 namespace farpipe {
@@ -17,9 +18,8 @@ void CheckIsNotOutputDirectory(const std::filesystem::path& directory);
 // digest. Throws Error if the directory belongs to another run, or is in use.
 bool InspectStateDirectory(const std::filesystem::path& directory, RunIdentity& run);
 
-// Writes nothing. Throws Error if `directory` is not writable, or cannot grow to `required_bytes`.
-void CheckStateDirectoryCapacity(const std::filesystem::path& directory, uint64_t required_bytes,
-                                 const Config& config);
+// Whether `policy` retains at most as many checkpoints as `other`, however long the run is.
+bool RetainsAtMost(const RetentionPolicy& policy, const RetentionPolicy& other);
 
 // Writes nothing. Returns an error message if `config` retains more checkpoints than a report to a
 // leader can list. If a worker has used `directory`, it does so only for settings that retain more

@@ -21,6 +21,13 @@ uint32_t ComputeProcessId(const WorkerName& name, Stage stage) {
   return (stage.value() + 1) * kIdsPerStage + ComputeDigest(AsBytes(name)).low % kIdsPerStage;
 }
 
+// Only the first job of an update is named "update".
+const char* GetJobName(const JobLabel& label) {
+  if (label.update_part > UpdatePart::kFirstSegment) return "update_segment";
+  if (label.update_part == UpdatePart::kDirection) return "update_direction";
+  return label.update_part == UpdatePart::kApplication ? "update_application" : label.name;
+}
+
 }  // namespace
 
 TraceWriter::TraceWriter(const std::filesystem::path& path, const WorkerName& name, Stage stage,
@@ -58,12 +65,12 @@ int TraceWriter::AssignComputeTrack(Clock::time_point start, Clock::time_point e
 
 void TraceWriter::AddJob(Track track, const JobLabel& label, Clock::time_point start,
                          Clock::time_point end) {
-  AddEvent(
-      track == Track::kCompute ? AssignComputeTrack(start, end) : GetTrackId(track),
-      fmt::format(R"("ph":"X","name":"{}","ts":{},"dur":{},)"
-                  R"("args":{{"stage":{},"step":{},"microbatch":{}}})",
-                  label.name, GetMicroseconds(start), GetMicroseconds(end) - GetMicroseconds(start),
-                  label.stage, label.step, label.microbatch));
+  AddEvent(track == Track::kCompute ? AssignComputeTrack(start, end) : GetTrackId(track),
+           fmt::format(R"("ph":"X","name":"{}","ts":{},"dur":{},)"
+                       R"("args":{{"stage":{},"step":{},"microbatch":{}}})",
+                       GetJobName(label), GetMicroseconds(start),
+                       GetMicroseconds(end) - GetMicroseconds(start), label.stage, label.step,
+                       label.microbatch));
 }
 
 void TraceWriter::AddFrame(Track track, const WorkerName& peer, const Frame& frame) {

@@ -4,6 +4,7 @@
 #include "base/log_output.h"
 #include "model/fingerprint.h"
 #include "trainer/run_progress.h"
+#include "worker/archive_supervisor.h"
 #include "worker/background_job.h"
 #include "worker/divergence_advice.h"
 #include "worker/fork_check.h"
@@ -71,6 +72,7 @@ class Worker final : private TransportListener {
   bool SendFinalReplies(const std::string& error);
   void FlushOutput(bool is_restart, std::chrono::milliseconds timeout);
   std::string AddDivergenceAdvice(const std::string& failure);
+  bool RequestDrain();
 
   const WorkerOptions& options_;
   NodeOptions node_options_;
@@ -84,12 +86,14 @@ class Worker final : private TransportListener {
   WorkerExit exit_{{options_, io_context_, transport_, console_, endpoint_,
                     std::bind_front(&Worker::SendFinalReplies, this),
                     std::bind_front(&Worker::FlushOutput, this),
-                    std::bind_front(&Worker::AddDivergenceAdvice, this)}};
+                    std::bind_front(&Worker::AddDivergenceAdvice, this),
+                    std::bind_front(&Worker::RequestDrain, this)}};
   const WorkerServices services_{options_, io_context_, transport_,
                                  console_, exit_,       background_thread_};
   DataLoader data_loader_;
   RunJoiner joiner_;
   ReplaySupervisor replay_supervisor_{services_};
+  ArchiveSupervisor archive_supervisor_{services_};
   QueryServer query_server_;
   std::unique_ptr<TraceWriter> trace_;
   std::optional<NodeRunner> runner_;
@@ -111,7 +115,13 @@ Worker::Worker(const WorkerOptions& options, StartupState state)
           {std::bind_front(&Worker::GetStatus, this), [this] { RequestStop(); },
            std::bind_front(&Worker::SubmitDiskJob, this), std::bind_front(&Worker::StartFork, this),
            [this](const RunHistory& history) {
-             return std::bind_front(CheckFork, options_, history);
+             WorkerOptions options = options_;
+             // A guest of stage 0 checks the data too, because its own workers may be gone.
+             if (runner_ && options.stage > 0 &&
+                 runner_->node().GetHostedStages().contains(Stage(0))) {
+               options.stage = kNoHomeStage;
+             }
+             return std::bind_front(CheckFork, options, history);
            },
            [this] { return options_.config.history; }, options.name,
            std::bind_front(&Worker::SendRelayedQuery, this),
@@ -119,8 +129,15 @@ Worker::Worker(const WorkerOptions& options, StartupState state)
            std::bind_front(&Worker::IsStopping, this),
            [this](const PinSet& pins) {
              if (Node* node = GetNodeForInput()) node->AddPins(pins);
+           },
+           [this](const WorkerName& name) {
+             if (Node* node = GetNodeForInput()) node->ForgetWorker(name);
            }}) {
-  node_options_.is_leased = std::bind_front(&QueryServer::IsLeased, &query_server_);
+  node_options_.is_leased = [this](Step step) {
+    return query_server_.IsLeased(step) || archive_supervisor_.NeedsStep(step);
+  };
+  node_options_.is_archiving =
+      std::bind_front(&ArchiveSupervisor::IsArchivingEnd, &archive_supervisor_);
   for (const std::string& warning : state.warnings) console_.PrintWarning(warning);
   if (!pause_reason_.empty()) console_.PrintWarning("this worker pauses, because " + pause_reason_);
 }
@@ -168,7 +185,7 @@ void Worker::OnClientRefused(const std::string& host, const std::string& reason)
 }
 
 JoinState Worker::GetJoinState() {
-  if (runner_) joiner_.OnCommittedStep(runner_->node().GetCommittedStep());
+  if (runner_) joiner_.ObserveNode(runner_->node());
   return joiner_.GetJoinState();
 }
 
@@ -228,6 +245,7 @@ void Worker::StartNode() {
       "Joined run {}{}", (history.empty() ? node_options_.run_id : history.back().run_id).ToHex(),
       node_options_.is_paused ? ", paused" : ""));
   console_.PrintLine(DescribeRun(options_.config));
+  archive_supervisor_.StartUploads(transport_.GetRunIdentity().ListRuns(), node_options_.is_paused);
   runner_.emplace(
       NodeRunner::Dependencies{options_, io_context_, transport_, console_, trace_.get(),
                                std::bind_front(&Worker::OnNodeOutcome, this)},
@@ -236,6 +254,7 @@ void Worker::StartNode() {
   if (!node_options_.dataset) node.SetDataset(nullptr, data_loader_.error());
   node.SetRelayedQueryHandler(std::bind_front(&QueryServer::OnRelayedQuery, &query_server_));
   discovery_deadline_ = Clock::now() + kDiscoveryTimeout;
+  SpawnTask(io_context_.get_executor(), archive_supervisor_.WatchNode(*runner_));
   if (node_options_.is_paused) return;
   if (node_options_.max_stage_count < node_options_.definition->GetStageCount()) {
     SpawnTask(io_context_.get_executor(), WatchDiskSpace());
@@ -246,6 +265,7 @@ void Worker::StartNode() {
 
 // The node may rely on `finished` markers, and never meets the workers of a conflicting run.
 void Worker::OnNodeOutcome(NodeOutcome outcome) {
+  archive_supervisor_.UpdateOutcome(outcome);
   const std::map<WorkerName, ConflictingRun> conflicts = joiner_.ListConflicts();
   if (outcome.kind == NodeOutcome::Kind::kFinished && !conflicts.empty()) {
     const auto& [name, conflict] = *conflicts.begin();
@@ -284,6 +304,7 @@ StatusReport Worker::GetStatus(bool polls_leaders) {
     if (!pause_reason_.empty()) status.run.waiting_for = "a fork, because " + pause_reason_;
   }
   joiner_.FillStatus(status);
+  archive_supervisor_.FillStatus(status);
   status.FillFromConfig(options_.config);
   return status;
 }
@@ -294,7 +315,8 @@ bool Worker::IsDiscoveringPeers() {
   if (IsStopping()) return false;
   const RunStatus status = runner_->GetNodeForInput().GetStatus(/*polls_leaders=*/false);
   const bool may_have_peers = joiner_.HasStoredRun() || !options_.join_addresses.empty();
-  const bool has_absent_worker = status.conditions.size() < status.workers.size();
+  const bool has_absent_worker =
+      status.conditions.size() < status.workers.size() + status.departed_workers.size();
   return status.phase == kStartingPhase || status.phase == "stalled" ||
          (status.phase == kPausedState && has_absent_worker) ||
          (may_have_peers && status.conditions.size() < 2);
@@ -338,6 +360,16 @@ void Worker::FlushOutput(bool is_restart, std::chrono::milliseconds timeout) {
 std::string Worker::AddDivergenceAdvice(const std::string& failure) {
   return AddWorkerRecoveryAdvice(failure, options_, GetStatus(/*polls_leaders=*/false).run,
                                  peer_step_);
+}
+
+bool Worker::RequestDrain() {
+  Node* node = GetNodeForInput();
+  if (node == nullptr) return false;
+  console_.PrintLine(
+      fmt::format("Draining for up to {} ms; a second signal ends this worker at once.",
+                  node_options_.settings.grace_period_ms));
+  node->RequestDrain();
+  return true;
 }
 
 }  // namespace

@@ -15,7 +15,7 @@ void WorkerEndpoint::OpenListeners() {
                   GetAdvertisedAddress()));
   monitor_->Start(RunLocator(GetLocalAddress(options_, transport_.GetListenPort()),
                              WorkerClient(options_.secret)),
-                  options_.state_directory, options_.config);
+                  options_.state_directory, options_.config, options_.name);
   if (!monitor_->url().empty()) console_.PrintLine("Status page: " + monitor_->url());
 }
 

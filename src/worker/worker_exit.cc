@@ -17,15 +17,27 @@ constexpr std::chrono::seconds kExitTimeout{2};
 constexpr std::chrono::seconds kFinalReplyTimeout{60};
 constexpr std::chrono::milliseconds kExitPollInterval{5};
 constexpr const char* kInterruptedMessage = "Interrupted. The same command rejoins the run.";
+constexpr const char* kSwitchingCause = "is switching to another run";
+
+std::string DescribeSkippedDrain(const char* cause) {
+  return fmt::format(
+      "Terminated without a handover, because this worker {}. Keep this state directory. The same "
+      "command rejoins the run.",
+      cause);
+}
 
 }  // namespace
 
 WorkerExit::WorkerExit(Dependencies dependencies)
     : dependencies_(std::move(dependencies)), signals_(dependencies_.io_context, SIGINT, SIGTERM) {}
 
-void WorkerExit::RunEventLoop() {
+void WorkerExit::WaitForSignal() {
   signals_.async_wait(
       [this](asio::error_code /*error*/, int signal_number) { OnSignal(signal_number); });
+}
+
+void WorkerExit::RunEventLoop() {
+  WaitForSignal();
   try {
     dependencies_.io_context.run();
   } catch (const std::exception& error) {
@@ -43,13 +55,22 @@ void WorkerExit::RunEventLoop() {
 
 void WorkerExit::OnSignal(int signal_number) {
   if (outcome_ && !next_run_) return;
-  signal_number_ = signal_number;
-  if (std::exchange(next_run_, std::nullopt)) outcome_.value().message = kInterruptedMessage;
-  BeginExit({NodeOutcome::Kind::kStopped, kInterruptedMessage});
+  const bool is_first_signal = std::exchange(signal_number_, signal_number) == 0;
+  std::string message = kInterruptedMessage;
+  if (is_first_signal && signal_number == SIGTERM) {
+    if (dependencies_.request_drain()) return WaitForSignal();
+    message = DescribeSkippedDrain(next_run_ ? kSwitchingCause : "has not joined a run");
+  }
+  if (std::exchange(next_run_, std::nullopt)) outcome_.value().message = message;
+  BeginExit({NodeOutcome::Kind::kStopped, message});
 }
 
 void WorkerExit::RestartInRun(AdoptedRun run, const std::string& message) {
   if (outcome_) return;
+  // The next process would not know of the signal.
+  if (signal_number_ != 0) {
+    return BeginExit({NodeOutcome::Kind::kStopped, DescribeSkippedDrain(kSwitchingCause)});
+  }
   const WorkerOptions& options = dependencies_.options;
   if (HasSameRuns(run.history, options.config.history))
     run.has_hung_disk = options.adopted_run.has_hung_disk;

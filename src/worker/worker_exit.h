@@ -31,11 +31,14 @@ class WorkerExit {
     std::function<void(bool is_restart, std::chrono::milliseconds timeout)> flush_output;
     // Returns the message of a divergence with the commands that continue the run.
     std::function<std::string(const std::string& failure)> add_divergence_advice;
+    // Returns false if there is no node. Otherwise its outcome follows.
+    std::function<bool()> request_drain;
   };
 
   explicit WorkerExit(Dependencies dependencies);
 
-  // Runs the event loop until an exit that has begun is complete. SIGINT and SIGTERM begin one.
+  // Runs the event loop until an exit that has begun is complete. SIGINT begins one, and so
+  // does SIGTERM after the node has drained. A second signal does not wait for that.
   [[noreturn]] void RunEventLoop();
 
   // Of these two, only the first call counts.
@@ -47,6 +50,7 @@ class WorkerExit {
   const std::optional<AdoptedRun>& next_run() const { return next_run_; }
 
  private:
+  void WaitForSignal();
   void OnSignal(int signal_number);
   Task<> CloseSessions();
   [[noreturn]] void ExitProcess(NodeOutcome outcome);

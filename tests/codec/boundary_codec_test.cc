@@ -104,15 +104,16 @@ TEST_F(BoundaryCodecTest, RefusesAMessageWithAnotherAddress) {
 TEST_F(BoundaryCodecTest, RefusesAVersionOfAnotherRunBoundaryOrStep) {
   const SharedBytes bytes = GetCodecBytes(*boundary_.GetVersion());
   const BoundaryLayout& layout = boundary_.codec.layout();
-  EXPECT_ERROR(
-      RefusalError,
-      BoundaryCodec(kShape, layout, Digest{9, 9}, Stage(0), 7).DecodeVersion(boundary_.step, bytes),
-      "its run ID is");
+  EXPECT_ERROR(RefusalError,
+               BoundaryCodec(kShape, layout, Digest{9, 9}, Stage(0), 7)
+                   .DecodeVersion(boundary_.step, bytes, boundary_.pool),
+               "its run ID is");
   EXPECT_ERROR(RefusalError,
                BoundaryCodec(kShape, layout, TestBoundary::kRunId, Stage(1), 7)
-                   .DecodeVersion(boundary_.step, bytes),
+                   .DecodeVersion(boundary_.step, bytes, boundary_.pool),
                "its boundary is 0, expected 1");
-  EXPECT_ERROR(RefusalError, boundary_.codec.DecodeVersion(boundary_.step + 1, bytes),
+  EXPECT_ERROR(RefusalError,
+               boundary_.codec.DecodeVersion(boundary_.step + 1, bytes, boundary_.pool),
                "its step is");
 }
 
@@ -120,7 +121,8 @@ TEST_F(BoundaryCodecTest, RefusesAVersionWhoseProjectorIsSingular) {
   Bytes bytes = CopyBytes(GetCodecBytes(*boundary_.GetVersion()).span());
   std::fill(bytes.begin() + kEnvelopeSizeBytes, bytes.end(), 0);
   SealEnvelope(bytes);
-  EXPECT_ERROR(RefusalError, boundary_.codec.DecodeVersion(boundary_.step, SharedBytes(bytes)),
+  EXPECT_ERROR(RefusalError,
+               boundary_.codec.DecodeVersion(boundary_.step, SharedBytes(bytes), boundary_.pool),
                "max|A^T A - I|");
 }
 

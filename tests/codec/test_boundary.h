@@ -81,8 +81,8 @@ struct TestBoundary {
     exchange.encoded = codec.EncodeActivations(GetVersion(), MessageKind::kActivation, step,
                                                microbatch, tokens, hidden.span(), pool);
     exchange.decoded = codec.DecodeActivations(
-        codec.DecodeVersion(step, GetCodecBytes(*GetVersion())), MessageKind::kActivation, step,
-        microbatch, exchange.encoded.message.span(), pool);
+        codec.DecodeVersion(step, GetCodecBytes(*GetVersion()), pool), MessageKind::kActivation,
+        step, microbatch, exchange.encoded.message.span(), pool);
     exchange.gradient_message = codec.EncodeGradient(*exchange.decoded.pass, gradient.span(), pool);
     exchange.gradient =
         codec.DecodeGradient(*exchange.encoded.pass, exchange.gradient_message.span(), pool);

@@ -91,8 +91,13 @@ TEST(CompressionDefaultsTest, OnlyLargeStepsSampleTheProjectorsRows) {
         .compression.projector_row_interval;
   };
   EXPECT_EQ(get_interval(8), 1);
-  EXPECT_EQ(get_interval(64), 8);
-  EXPECT_EQ(get_interval(512), 8);
+  EXPECT_EQ(get_interval(63), 7);
+  EXPECT_EQ(get_interval(64), 16);
+  EXPECT_EQ(get_interval(512), 16);
+  EXPECT_EQ(CreateDefinition(
+                {"training={sequence_length=2048,microbatches=512}", "model.hidden_size=256"})
+                .compression.projector_row_interval,
+            8);
 }
 
 TEST(CompressionDefaultsTest, GivenSettingsChooseTheMethod) {

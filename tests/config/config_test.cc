@@ -17,6 +17,17 @@ Digest GetFenmarkDigest(const std::vector<std::string>& overrides) {
   return ComputeDefinitionDigest(LoadConfig(kFenmarkPath, overrides).definition);
 }
 
+TEST(ConfigTest, TheMainJobsSampleTheirBackwardPass) {
+  for (const char* path : {"configs/fenmark.toml", "configs/fenmark-1300m.toml"}) {
+    for (const std::vector<std::string>& overrides :
+         {std::vector<std::string>(), {"training.steps=9"}, {"training.steps=30"}}) {
+      EXPECT_EQ(LoadConfig(kSourceDirectory / path, overrides).definition.training.backward,
+                "sampled")
+          << path;
+    }
+  }
+}
+
 TEST(ConfigTest, ReadsTheMainJob) {
   const Config config = LoadConfig(kFenmarkPath, {});
   EXPECT_EQ(config.definition.GetStageCount(), 8);

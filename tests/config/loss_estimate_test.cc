@@ -14,7 +14,7 @@ std::optional<double> EstimateGap(const std::vector<std::string>& overrides) {
 }
 
 TEST(LossEstimateTest, GrowsWithTheRatioOfEachBoundary) {
-  EXPECT_EQ(EstimateGap({"compression.ratio=1"}), 0);
+  EXPECT_EQ(EstimateGap({"compression.ratio=1", "training.backward=exact"}), 0);
   EXPECT_GT(EstimateGap({}), 0);
   EXPECT_GT(EstimateGap({"compression.boundary.1.ratio=32"}), EstimateGap({}));
   EXPECT_GT(EstimateGap({"compression.ratio=32"}),
@@ -83,6 +83,53 @@ TEST(LossEstimateTest, RunsThatWereMeasuredAboveTheLimitHaveANoticeWithTheFigure
                             "compression.boundary.5.ratio=64"}),
               has_figure);
   EXPECT_THAT(DescribeRisk({"compression.quantizer=rvq"}), testing::HasSubstr("do not cover"));
+}
+
+TEST(LossEstimateTest, CoversTheWidestMeasuredModel) {
+  const auto estimate_gap = [](const std::string& width) {
+    return EstimateGap({"model={vocab_size=32000,layers_per_stage=[1,1,1,1,1,1,1,1]}", width});
+  };
+  EXPECT_GE(estimate_gap("model.hidden_size=1024"), 0.19);
+  EXPECT_FALSE(estimate_gap("model.hidden_size=1280"));
+}
+
+TEST(LossEstimateTest, IncludesSamplingWhereItWasMeasured) {
+  EXPECT_GT(EstimateGap({}), EstimateGap({"training.backward=exact"}));
+  EXPECT_GT(EstimateGap({"compression.ratio=1"}), 0);
+  for (const char* setting : {"optimizer.name=adamw", "training.precision=bf16"}) {
+    EXPECT_FALSE(EstimateGap({"training.backward=sampled", setting})) << setting;
+    EXPECT_THAT(DescribeRisk({"training.backward=sampled", setting}),
+                testing::HasSubstr("training.backward"));
+  }
+}
+
+std::string GetBackward(const std::vector<std::string>& overrides) {
+  return ParseConfig("model.layers_per_stage = [1, 1, 1, 1, 1, 1, 1, 1]", ".", overrides)
+      .definition.training.backward;
+}
+
+TEST(DefaultBackwardTest, IsSampledWithMuonInInt8IfCompressionLeavesAMargin) {
+  EXPECT_EQ(GetBackward({}), "sampled");
+  EXPECT_EQ(GetBackward({"compression.ratio=1"}), "sampled");
+  EXPECT_EQ(GetBackward({"model.hidden_size=256"}), "sampled");
+  EXPECT_EQ(GetBackward({"model={hidden_size=2048,vocab_size=32000}"}), "sampled");
+  for (const char* setting :
+       {"optimizer.name=adamw", "training.precision=bf16", "model.hidden_size=128",
+        "training.microbatches=2", "compression.ratio=32", "compression.quantizer=rvq",
+        "training.backward=exact"}) {
+    EXPECT_EQ(GetBackward({setting}), "exact") << setting;
+  }
+  EXPECT_EQ(GetBackward({"optimizer.name=adamw", "training.backward=sampled"}), "sampled");
+}
+
+TEST(DefaultBackwardTest, StoredRunKeepsItsBackwardPass) {
+  for (const char* backward : {"exact", "sampled"}) {
+    const RunDefinition stored = ParseDefinition(ListDefinition(
+        ParseConfig("", ".", {std::string("training.backward=") + backward}).definition));
+    Config config;
+    ResolveDefinition(config, &stored);
+    EXPECT_EQ(config.definition.training.backward, backward);
+  }
 }
 
 }  // namespace

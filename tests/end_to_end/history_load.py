@@ -45,6 +45,7 @@ FAULT_KINDS = (
 )
 BACKUP_FAULTS = ("stale_disk", "mixed_disk")
 PROGRESS_TIMEOUT = 45
+GRACE_PERIOD_SECONDS = 25  # The default of runtime.grace_period_ms.
 
 
 def poll_until(predicate, timeout_seconds, interval_seconds=0.05):
@@ -557,7 +558,7 @@ class Load:
                 self.cluster.network.partition_workers(names, peer_names, mode == "one_way")
             elif kind == "terminate":
                 self.cluster.signal_worker(worker, signal.SIGTERM)
-                poll_until(lambda: not worker.is_running(), 15)
+                poll_until(lambda: not worker.is_running(), GRACE_PERIOD_SECONDS + 15)
             else:
                 for worker in workers:
                     self.cluster.kill_worker(worker)

@@ -4,8 +4,9 @@ import socket
 
 import pytest
 
-from launched_run import (TIMEOUT_SECONDS, VOCAB_SIZE, create_fault, create_worker, create_workers,
-                          generate_tokens, read_tree, run_farpipe, wait_until, write_shard)
+from launched_run import (FIXED_STAGES, TIMEOUT_SECONDS, VOCAB_SIZE, create_fault, create_worker,
+                          create_workers, generate_tokens, read_tree, run_farpipe, wait_until,
+                          write_shard)
 
 
 def check_refusal(run, expected_text, *arguments):
@@ -93,7 +94,8 @@ def test_non_finite_value_stops_the_run_and_is_not_committed(run, update_delay):
 @pytest.mark.parametrize("cause", ["secret", "training.seed"])
 def test_worker_with_a_wrong_secret_or_of_another_run_is_refused(run, cause):
     # The cluster waits for a worker of stage 2, so it would use the stranger if it admitted it.
-    run.configure(create_workers([1, 1, 1]), faults=[create_fault("remove", "s2a", after_step=2)])
+    run.configure(create_workers([1, 1, 1]), FIXED_STAGES,
+                  faults=[create_fault("remove", "s2a", after_step=2)])
     run.start_launch()
     wait_until(run.read_faults, "stage 2 is removed")
     if cause == "secret":

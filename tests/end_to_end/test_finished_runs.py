@@ -5,7 +5,6 @@ import shutil
 
 import pytest
 from fork_helpers import WorkerGroup, fork_directory, read_commits
-from known_bugs import expect_failure
 from launched_run import (FIXED_STAGES, check_success, create_workers, read_tree, run_farpipe,
                           wait_until)
 from run_layout import list_checkpoint_paths, list_run_directories
@@ -84,8 +83,8 @@ def test_restarted_site_does_not_confirm_the_copy_of_an_absent_site(run, machine
     machines.start_workers("a0")
     machines.wait_for_exits()
     last_line = log_path.read_text().splitlines()[-1]
-    with expect_failure("M212"):
-        assert last_line.startswith("The final step was in each of the sites a, b")
+    assert last_line == ("The final step was in each of the sites a, b when the run finished. "
+                         "This start has not checked the other sites' copies.")
 
 
 def test_restored_worker_does_not_complete_the_majority_of_a_second_fork(run):
@@ -102,10 +101,10 @@ def test_restored_worker_does_not_complete_the_majority_of_a_second_fork(run):
             group.start(name, stages[name], "--paused", site=name)
         wait_until(lambda: count_reachable_workers() == len(names), "the workers are connected")
 
-    def fork_paused_workers(names, learning_rate):
+    def fork_paused_workers(names, learning_rate, *options):
         start_paused_workers(names)
         result = group.query("fork", "a", "--fork-at=5",
-                             f"--set=optimizer.learning_rate={learning_rate}")
+                             f"--set=optimizer.learning_rate={learning_rate}", *options)
         group.kill(*names)
         return result
 
@@ -114,11 +113,13 @@ def test_restored_worker_does_not_complete_the_majority_of_a_second_fork(run):
         group.start(name, stage, site=name)
     assert group.wait_for_exit() == [0, 0, 0]
     shutil.copytree(group.get_directory("a"), run.directory / "backup")
-    check_success(fork_paused_workers("ab", 0.01))
+    result = fork_paused_workers("ab", 0.01)
+    assert result.returncode == 1 and "c may have a later fork" in result.stderr, result
+    check_success(fork_paused_workers("ab", 0.01, "--force"))
     shutil.rmtree(group.get_directory("a"))
     (run.directory / "backup").rename(group.get_directory("a"))
-    fork_paused_workers("ac", 0.005)
+    result = fork_paused_workers("ac", 0.005)
+    assert result.returncode == 1 and "b may have a later fork" in result.stderr, result
     fork_names = {path.name for name in stages
                   for path in list_run_directories(group.get_directory(name))[1:]}
-    with expect_failure("F213"):
-        assert len(fork_names) == 1
+    assert len(fork_names) == 1

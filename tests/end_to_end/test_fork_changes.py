@@ -253,3 +253,16 @@ def test_fork_to_another_precision_replays_from_its_first_step(run, update_delay
         path.unlink()
     check_success(run_farpipe(*command))
     assert all(path.exists() for path in paths)  # A file's name has its digest.
+
+
+@pytest.mark.parametrize("changes, is_sampled", [
+    ({"optimizer.learning_rate": 0.002}, True),
+    ({"optimizer.name": "adamw", "optimizer.learning_rate": 0.002}, False),
+    ({"training.precision": "bf16"}, False),
+    ({"training.precision": "bf16", "training.backward": "sampled"}, True)], ids=str)
+def test_fork_to_adamw_or_bf16_selects_the_exact_backward_pass(run, changes, is_sampled):
+    run.configure([], {"training.steps": 6, "training.backward": "sampled", **ALL_SNAPSHOTS})
+    train_commits(run)
+    assert len(train_commits(run, "train", 5, changes)) == 6
+    definition = read_definition(run.directory / "train")
+    assert ('training.backward = "sampled"' in definition) == is_sampled

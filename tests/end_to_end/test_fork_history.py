@@ -174,7 +174,7 @@ def test_a_fork_survives_the_loss_of_a_site(run, keeps_origin):
 
 
 def test_a_worker_with_a_full_disk_follows_a_fork(run):
-    run.configure(create_workers([2, 1, 1]), {**ENDLESS_RUN, **FIXED_STAGES},
+    run.configure(create_workers([2, 1, 1]), {**ENDLESS_RUN, **FIXED_STAGES, **ALL_SNAPSHOTS},
                   [create_fault("fill_disk", "s2a", after_step=3)])
     launcher = run.start_launch()
     run.wait_for_fault(0)

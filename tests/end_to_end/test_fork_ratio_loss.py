@@ -33,7 +33,7 @@ def test_doubling_the_ratio_keeps_the_loss_within_one_percent(run):
     configure_default_compression(run, {
         "model.layers_per_stage": [1] * 4, "training.steps": 120, "optimizer.decay_fraction": 0,
         "checkpoint.commit_every": 10, "training.validation_microbatches": 16})
-    parent_loss = train_commits(run)[-1]["validation_loss"]
+    parent_loss = train_commits(run, is_long=True)[-1]["validation_loss"]
     shutil.copytree(run.directory / "train", run.directory / "fork")
     changes = {"compression.ratio": 16, "compression.rank": 56}  # Rank 64 has too few bits.
     fork_loss = train_commits(run, "fork", 100, changes)[-1]["validation_loss"]

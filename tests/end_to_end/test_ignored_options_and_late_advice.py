@@ -5,7 +5,6 @@ import shutil
 
 import pytest
 from fork_helpers import ALL_SNAPSHOTS, WorkerGroup, format_overrides, read_runs
-from known_bugs import expect_failure
 from launched_run import (ENDLESS_RUN, FIXED_STAGES, TIMEOUT_SECONDS, generate_tokens, wait_until,
                           write_shard)
 from test_faulty_machine_limits import cluster  # noqa: F401
@@ -99,5 +98,4 @@ def test_empty_worker_is_refused_more_snapshots_than_its_peers_retain(run):
                 "--set=checkpoint.snapshot_every=1", is_refused=True)
     wait_until(lambda: group.read_commits("b") or group.processes["b"].poll() is not None,
                "b logs a commit or exits")
-    with expect_failure("A114"):
-        assert group.processes["b"].poll() == 1
+    assert group.processes["b"].poll() == 1

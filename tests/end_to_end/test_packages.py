@@ -49,6 +49,10 @@ def test_tarball_prepares_and_trains_from_any_directory(package_directory, tmp_p
     read_output(farpipe, "train", "run.toml", "--output=run", cwd=tmp_path)
     commits = (tmp_path / "run/commits.jsonl").read_text().splitlines()
     assert [json.loads(line)["step"] for line in commits] == [1, 2]
+    # The module is loaded, and refuses the invalid port of conftest.py's endpoint.
+    result = subprocess.run([farpipe, "evaluate", "s3://bucket/run"], capture_output=True,
+                            text=True)
+    assert "cannot list s3://bucket/run/" in result.stderr
 
 
 def test_debian_package_depends_on_the_base_system_only(package_directory):
@@ -85,3 +89,9 @@ def test_executable_alone_names_the_missing_tokenizer_module(tmp_path):
                             capture_output=True, text=True)
     assert result.returncode == 1
     assert "cannot load the tokenizer (libfarpipe_tokenizer.so" in result.stderr
+
+
+def test_executable_alone_names_the_missing_s3_module(tmp_path):
+    result = subprocess.run([shutil.copy(BINARY, tmp_path), "evaluate", "s3://bucket/run"],
+                            capture_output=True, text=True)
+    assert "cannot load the S3 client (libfarpipe_http.so" in result.stderr

@@ -27,6 +27,22 @@ def test_proposal_for_unassigned_machines_launches(run):
     run.check_finished(run.launch())
 
 
+def test_slow_links_get_a_relay_site_and_the_proposal_launches(run):
+    machines = [{"name": f"{site}{index}", "site": site}
+                for site, size in zip(SITES, [4, 4, 2]) for index in range(size)]
+    run.configure(machines, {"training.steps": 3, "training.microbatches": 16,
+                             "model.layers_per_stage": [1, 1, 1, 1]}, mbit_per_second=1)
+    proposal_path = run.directory / "proposal.toml"
+    result = run_farpipe("plan", run.config_path, "--teraflops=0.001", "--json",
+                         "--output", proposal_path)
+    assert json.loads(check_success(result).stdout)["relay_workers"] == ["west0", "west1"]
+
+    run.config_path = proposal_path
+    run.check_finished(run.launch())
+    workers = run.read_summary()["workers"]
+    assert workers["west0"]["hosted_stages"] == workers["west1"]["hosted_stages"] == []
+
+
 def test_link_to_an_unknown_site_is_refused(run):
     run.configure([{"name": "a", "site": "east"}, {"name": "b", "site": "west"}],
                   {"model.layers_per_stage": [1, 1]})
@@ -78,6 +94,15 @@ def test_a_saved_profile_repeats_the_prediction(run):
     assert refusal.returncode == 1 and "is not the output of" in refusal.stderr
 
 
+def test_tasks_are_timed_with_the_workers_threads_and_progress_is_printed(run):
+    run.configure([create_worker("m0", 0, threads=2), create_worker("m1", 1)],
+                  {"model.layers_per_stage": [1, 1]})
+    result = check_success(run_farpipe("plan", run.config_path, "--predict-only", "--json"))
+    assert "timing the tasks on this machine (threads per worker: 2," in result.stderr
+    assert "simulating the run (workers: 2," in result.stderr
+    assert json.loads(result.stdout)["step_seconds"] > 0
+
+
 def test_ratios_follow_the_loss_budget(run):
     workers = [create_worker(f"m{stage}", stage, site)
                for stage, site in enumerate(["east", "east", "west"])]
@@ -107,18 +132,35 @@ def test_document_masks_need_no_token_files(run):
 def test_each_stage_gets_two_machines_where_they_exist(run, site_sizes, single_replica_count):
     """The links are so slow that the first site alone would be the fastest."""
     sites = SITES[:len(site_sizes)]
+    # In one site, `plan` would keep workers without a home stage, which is faster than its search.
+    home_stage = {"stage": 0} if len(sites) == 1 else {}
     write_toml(run.config_path, {
         "model.layers_per_stage": [1, 1, 1, 1], "training.microbatches": 8, "compression.ratio": 1,
         "cluster.links": [{"sites": list(pair), "mbit_per_second": 10}
                           for pair in itertools.combinations(sites, 2)],
-        "cluster.workers": [{"name": f"{site}{index}", "site": site}
+        "cluster.workers": [{"name": f"{site}{index}", "site": site, **home_stage}
                             for site, size in zip(sites, site_sizes) for index in range(size)]})
     path = run.directory / "plan.toml"
     text = check_success(run_farpipe("plan", run.config_path, "--teraflops=1", "--output",
                                      path)).stdout
     stages = [worker["stage"] for worker in tomllib.loads(path.read_text())["cluster"]["workers"]]
+    assert set(stages) == set(range(4))
     assert [stages.count(stage) for stage in range(4)].count(1) == single_replica_count
     assert ("one replica only" in text) == (single_replica_count > 0)
+
+
+def test_replicas_behind_a_slow_link_are_reported_as_lagging(run):
+    write_toml(run.config_path, {
+        "model.layers_per_stage": [1, 1, 1, 1], "training.microbatches": 8, "compression.ratio": 1,
+        "cluster.links": [{"sites": SITES[:2], "mbit_per_second": 10}],
+        "cluster.workers": [{"name": f"{site}{index}", "site": site}
+                            for site, size in zip(SITES, [4, 2]) for index in range(size)]})
+    plan = json.loads(check_success(run_farpipe(
+        "plan", run.config_path, "--teraflops=1", "--predict-only", "--json")).stdout)
+    assert plan["lagging_replica_stages"] == [0, 1, 2, 3]
+    # No stage is computed faster once half of the machines are gone.
+    for loss in plan["site_losses"].values():
+        assert loss["step_seconds"] >= max(stage["limit_seconds"] for stage in plan["stages"])
 
 
 @pytest.mark.parametrize("options", [[], ["--max-ratio=8"]])

@@ -8,10 +8,13 @@ import shutil
 
 import pytest
 from fork_helpers import evaluate, fork_directory, list_pins, read_commits, read_loss_curve
-from launched_run import check_success, read_json_lines, read_tree, run_farpipe
+from launched_run import check_success, read_json_lines, read_tree, run_farpipe, wait_until
 from released_layouts import LAYOUTS, STAGES, extract_layout
 from run_layout import get_run_directory, list_checkpoint_paths, read_history
 from worker_cluster import FixedAddressGroup
+
+# A migration removes these last.
+LEGACY_NAMES = {"commits", "identity.json", "run.backup.json", "forks.json", "forks.backup.json"}
 
 
 def list_directories(run, name):
@@ -224,6 +227,54 @@ def test_a_directory_that_missed_a_released_rollback_keeps_the_abandoned_steps(
     finish_run(run, name)
     assert evaluate(*list_directories(run, name), "--data", run.directory / "val.bin", "--run", 0,
                     "--step", 30)["digest"] == expected[0][29]["digest"]
+
+
+def test_a_worker_that_migrates_before_it_learns_of_a_released_rollback_keeps_its_steps(run):
+    expected = extract_layout("workers", run.directory)
+    directory = run.output_directory / "workers/b"
+    (directory / "parents/0").rename(run.directory / "stale")
+    shutil.rmtree(directory)
+    (run.directory / "stale").rename(directory)
+    shutil.rmtree(run.output_directory / "workers/a/parents/0/checkpoints")
+    config = run.config_path.read_text()
+    group = FixedAddressGroup(run, {}, names="ab")
+    run.config_path.write_text(config)
+    group.start("b", STAGES["b"])
+    group.wait_for_log("b", "Joined run")
+    group.start("a", STAGES["a"])
+    assert group.wait_for_exit() == [0, 0]
+    assert evaluate(*list_directories(run, "workers"), "--data", run.directory / "val.bin",
+                    "--run", 0, "--step", 30)["digest"] == expected[0][29]["digest"]
+
+
+@pytest.mark.parametrize("stale_names", ["b", "bc"], ids=["after a restart", "with a stale peer"])
+def test_a_migrated_worker_that_learns_of_a_released_rollback_later_keeps_its_steps(
+        run, stale_names):
+    """Worker a has migrated too, so only its records say which release made the rollback."""
+    expected = extract_layout("workers", run.directory)
+    directory = run.output_directory / "workers/b"
+    (directory / "parents/0").rename(run.directory / "stale")
+    shutil.rmtree(directory)
+    for name in stale_names:
+        shutil.copytree(run.directory / "stale", directory.with_name(name))
+    shutil.rmtree(run.output_directory / "workers/a/parents/0/checkpoints")
+    config = run.config_path.read_text()
+    group = FixedAddressGroup(run, {}, names="abc")
+    run.config_path.write_text(config)
+    for name, stage in STAGES.items():
+        group.start(name, stage)
+        wait_until(lambda: not LEGACY_NAMES & set(os.listdir(group.get_directory(name))),
+                   f"{name} has migrated", [group.processes[name]])
+        group.kill(name)
+    group.start_paused(dict.fromkeys(stale_names, STAGES["b"]), join=stale_names)
+    group.start("a", STAGES["a"], "--paused", join=stale_names)
+    wait_until(lambda: all(len(read_history(group.get_directory(name))) == 3
+                           for name in stale_names), "the stale workers have adopted the forks")
+    group.kill("a", *stale_names)
+    group.start_workers(STAGES)
+    assert group.wait_for_exit() == [0, 0]
+    assert evaluate(*list_directories(run, "workers"), "--data", run.directory / "val.bin",
+                    "--run", 0, "--step", 30)["digest"] == expected[0][29]["digest"]
 
 
 def test_a_rollback_that_migrates_pins_none_of_the_steps_that_it_abandons(run):

@@ -5,7 +5,7 @@ import signal
 
 import pytest
 
-from fork_helpers import format_overrides
+from fork_helpers import WorkerGroup, format_overrides
 from launched_run import (ENDLESS_RUN, TIMEOUT_SECONDS, check_success, create_fault,
                           create_workers, generate_tokens, run_farpipe, wait_until, write_shard)
 
@@ -58,6 +58,21 @@ def test_epochs_count_only_the_current_data(run):
     assert epochs == pytest.approx((step - first_fork_step) * 6 * 16 / 1000)
     epochs, step, first_fork_step, second_fork_step = fork_to_data("train.bin", 2)
     assert epochs == pytest.approx((first_fork_step + step - second_fork_step) * 6 * 16 / 20000)
+
+
+def test_speed_is_shown_from_the_second_step_before_any_commit(run):
+    group = WorkerGroup(run, {**ENDLESS_RUN, "model.layers_per_stage": [1],
+                              "checkpoint.commit_every": 1000, "checkpoint.snapshot_every": 1000})
+    group.start("a", 0)
+
+    def list_step_lines():
+        return [line for line in (run.directory / "a.log").read_text().splitlines()
+                if line.startswith("step ") and line.endswith("(not saved yet)")]
+
+    wait_until(lambda: any("tokens/s" in line and " left" in line for line in list_step_lines()),
+               "an uncommitted step has a speed")
+    # The worker has not timed the first step.
+    assert "tokens/s" not in list_step_lines()[0]
 
 
 def test_goodput_is_zero_while_no_worker_answers(run):

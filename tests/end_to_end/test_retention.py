@@ -1,11 +1,12 @@
 """Which checkpoints are saved and kept: the history, pins, changed settings, commit intervals."""
 
 import re
+import signal
 
 import pytest
 
-from launched_run import (ENDLESS_RUN, check_success, create_fault, create_workers, remove_times,
-                          run_farpipe, wait_until)
+from launched_run import (ENDLESS_RUN, FIXED_STAGES, check_success, create_fault, create_workers,
+                          remove_times, run_farpipe, wait_until)
 
 FEW_SNAPSHOTS = {"checkpoint.keep_snapshots": 1, "checkpoint.history_mib": 0}
 
@@ -22,11 +23,11 @@ def start_run(run, command):
                               "--threads", 1], run.log_path)
 
 
-def run_until_step(run, command, settings, step):
+def run_until_step(run, command, settings, step, signal_number=signal.SIGTERM):
     run.configure(create_workers([1, 1, 1]), {**ENDLESS_RUN, **settings})
     process = start_run(run, command)
     run.wait_for_step(step, process)
-    process.terminate()
+    process.send_signal(signal_number)
     process.wait()
 
 
@@ -72,14 +73,23 @@ def test_step_pinned_during_the_run_is_kept(run, command):
         assert result.returncode == 1 and expected_text in result.stderr
 
 
-def test_commit_interval_saves_few_steps_and_changes_no_digest(run):
-    settings = {"training.steps": 23, "checkpoint.snapshot_every": 10,
+@pytest.mark.parametrize("hosting", [FIXED_STAGES, {}])
+def test_commit_interval_saves_few_steps_and_changes_no_digest(run, hosting):
+    settings = {**hosting, "training.steps": 23, "checkpoint.snapshot_every": 10,
                 "checkpoint.commit_every": 4, "runtime.replay_delay_ms": 500}
     workers = create_workers([2, 1, 2])
     run.launch_and_check(workers, settings, [create_fault("kill", "s1a", after_step=8)])
-    saved_steps = {event["step"] for worker in workers
-                   for event in run.read_events(worker["name"], "save")}
-    assert saved_steps == {4, 8, 10, 12, 16, 20, 23}
+    saved_steps = [{event["step"] for event in run.read_events(worker["name"], "save")}
+                   for worker in workers]
+    scheduled_steps = {4, 8, 10, 12, 16, 20, 23}
+    # A worker that sees stage 1 continue without s1a names the first step that it saves for that.
+    takeover_steps = {event["step"] for worker in workers
+                      for event in run.read_events(worker["name"], "warning")
+                      if event["detail"].startswith("stage 1 has lost its own replicas")}
+    assert all(step > 8 for step in takeover_steps) and not (hosting and takeover_steps)
+    early_steps = {step + offset for step in takeover_steps for offset in range(4)}
+    assert set().union(*saved_steps) - (early_steps - scheduled_steps) == scheduled_steps
+    assert max(len(steps - scheduled_steps) for steps in saved_steps) <= 3
     assert run.read_summary()["median_step_seconds"] > 0.001
 
     launched_commits = remove_times(run.read_commits())
@@ -92,7 +102,7 @@ def test_commit_interval_saves_few_steps_and_changes_no_digest(run):
 def test_killed_trainer_reports_only_steps_that_a_checkpoint_covers(run):
     settings = {"checkpoint.snapshot_every": 1000, "checkpoint.commit_every": 8}
     for step in [10, 30]:
-        run_until_step(run, "train", settings, step)
+        run_until_step(run, "train", settings, step, signal.SIGKILL)
         assert len(run.read_commits()) <= max(list_stored_steps(run))
         assert all(stored_step % 8 == 0 for stored_step in list_stored_steps(run))
     run.check_commits()

@@ -90,6 +90,22 @@ def test_sigterm_during_a_switch_ends_the_worker(run):
     assert group.wait_for_exit() == [-signal.SIGTERM]
 
 
+def test_a_fork_that_ends_a_drain_advises_keeping_the_directory(run):
+    group = start_single_worker(run, settings={"runtime.grace_period_ms": 600000})
+    group.start("b", 0)
+    group.wait_for_step("b", len(group.read_commits("a")) + 5)
+    group.kill("b")
+    wait_until(lambda: "worker_unreachable" in group.query("status", "a", "--json").stdout,
+               "b is unreachable")
+    group.processes["a"].terminate()  # The drain waits for b to return.
+    log_path = run.directory / "a.log"
+    wait_until(lambda: "Draining for" in log_path.read_text(), "a drains")
+    run.start_process(["fork", group.get_directory("a"), *group.secret_option, "--fork-at=5",
+                       "--set=training.steps=999999"], run.directory / "fork.log")
+    assert group.wait_for_exit() == [-signal.SIGTERM]
+    assert "another run. Keep this state directory." in log_path.read_text().splitlines()[-1]
+
+
 def test_worker_accepts_connections_throughout_a_switch(run):
     faults = DiskFaults(run.directory)
     with faults.patch_environment():

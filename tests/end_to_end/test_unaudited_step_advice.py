@@ -4,7 +4,9 @@ import re
 import shutil
 
 import pytest
+from fork_helpers import fork_directory
 from launched_run import ENDLESS_RUN, FIXED_STAGES, TIMEOUT_SECONDS, wait_until
+from released_layouts import SETTINGS, extract_layout
 from test_faulty_machine_limits import cluster  # noqa: F401
 
 
@@ -107,4 +109,38 @@ def test_advice_names_a_suspect_that_died_before_the_third_result(run, cluster):
     assert list(status["unaudited_exclusions"]) == ["s1a"]
     assert "from step 1 on" in status["unaudited_exclusions"]["s1a"]
     alert, = [alert for alert in status["alerts"] if alert["kind"] == "unaudited_commits"]
-    assert "excluded" not in alert["message"]
+    assert "excluded" not in alert["message"] and "0.4.0" not in alert["message"]
+
+
+@pytest.mark.parametrize("is_alone_after_upgrade", [False, True])
+def test_advice_says_that_an_earlier_release_has_no_record(
+        run, cluster, is_alone_after_upgrade):  # noqa: F811
+    """The directory of stage 1's only replica is erased at the upgrade from release 0.3.1."""
+    def wait_for_commits(name, count):
+        assert cluster.wait_for_step(name, len(cluster.read_commits("s0a")) + count)
+
+    extract_layout("launch", run.directory)
+    fork_directory(run.output_directory, 35, ENDLESS_RUN)
+    shutil.rmtree(run.get_worker_directory("s1a"))
+    cluster.configure(["s0a", "s1a", "s1c", "s1d"], {
+        **SETTINGS, **ENDLESS_RUN, **FIXED_STAGES, "training.seed": 2,
+        "runtime.replay_delay_ms": 2000})
+    cluster.start_worker("s0a")
+    if is_alone_after_upgrade:
+        cluster.start_worker("s1a", fault_name="update_rounding")
+        wait_for_commits("s1a", 5)
+        cluster.switch_path.touch()
+        wait_for_commits("s1a", 5)
+    for name in ["s1c", "s1d"]:
+        cluster.start_worker(name)
+    if not is_alone_after_upgrade:
+        for name in ["s1c", "s1d"]:
+            wait_for_commits(name, 20)
+        cluster.switch_path.touch()
+        cluster.start_worker("s1a", fault_name="update_rounding")
+    assert cluster.processes["s1a"].wait(TIMEOUT_SECONDS) == 1
+    wait_for_commits("s1d", 3)
+    # This worker has never opened a directory of the earlier release.
+    advice = cluster.read_status("s1d")["unaudited_exclusions"]["s1a"]
+    assert "a release before 0.4.0 committed have no record" in advice
+    assert ("from step" in advice) == is_alone_after_upgrade

@@ -22,3 +22,4 @@ def test_store_of_an_earlier_fork_is_no_violation(run):
     check_success(run_farpipe("verify", get_run_directory(first, 1), get_run_directory(last, 1)))
     result = run_farpipe("verify", first, last, get_run_directory(first, 1))
     assert result.returncode == 0, result.stdout
+    assert "count only the events of run 2" in result.stdout

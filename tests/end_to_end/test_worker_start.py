@@ -43,7 +43,7 @@ def test_a_fork_of_copied_directories_does_not_reach_the_original(group):
     group.start_workers(STAGES)
     group.wait_for_step("a", len(group.read_commits("a")) + 5)
     group.start_paused(COPY_STAGES, join="xy")
-    group.fork("x", {"optimizer.learning_rate": 0.001}, "--fork-at=5")
+    group.fork("x", {"optimizer.learning_rate": 0.001}, "--fork-at=5", "--force")
     group.kill("x", "y")
     group.start_workers(COPY_STAGES, join="xy")
     group.wait_for_step("y", 300, run_count=2)
@@ -160,7 +160,8 @@ def test_both_sides_report_a_rival_fork(group):
     group.wait_for_step("b", 6)
     copy_stopped_workers(group)
     for stages, rate in [(STAGES, 0.001), (COPY_STAGES, 0.003)]:
-        group.fork_paused(stages, {"optimizer.learning_rate": rate}, "--fork-at=5", join=stages)
+        group.fork_paused(stages, {"optimizer.learning_rate": rate}, "--fork-at=5", "--force",
+                          join=stages)
     for stages in [STAGES, COPY_STAGES]:
         group.start_workers(stages, join=stages)
     for name in "by":
@@ -357,7 +358,8 @@ def test_workers_without_a_stage_refuse_the_data_of_another_tokenizer(run):
 
 def test_a_fork_is_refused_if_its_stages_no_longer_fit(run):
     group = WorkerGroup(run, ENDLESS_RUN)
-    group.start("a", None, "--memory-mib=16")
+    limit_mib = group.find_min_memory_mib(None, "--set=training.microbatch_size=512") + 2
+    group.start("a", None, f"--memory-mib={limit_mib}")
     group.wait_for_step("a", 3)
     result = group.query("fork", "a", "--set=training.microbatch_size=512")
     assert result.returncode == 1 and "room for only 1 of the 2 stages" in result.stderr

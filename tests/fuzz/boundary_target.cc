@@ -41,7 +41,7 @@ void AddDecoders(const std::string& quantizer, std::vector<Decoder>& decoders) {
     return first->RunForward(first_state, step, Microbatch(0), {}, pool);
   };
   const auto run_last = [=](const SharedBytes& codec, const SharedBytes& message) {
-    const StageInput input{last->DecodeCodec(step, codec), message};
+    const StageInput input{last->DecodeCodec(step, codec, pool), message};
     return last->RunBackward(
         *last->RunForward(last_state, step, Microbatch(0), input, pool).activations, {}, pool);
   };
@@ -61,7 +61,7 @@ void AddDecoders(const std::string& quantizer, std::vector<Decoder>& decoders) {
   const auto add_decoder = [&](const SharedBytes& sample, auto decode) {
     decoders.push_back({sample, [=](const SharedBytes& bytes) { decode(CorrectChecksum(bytes)); }});
   };
-  add_decoder(codec, [=](const SharedBytes& bytes) { last->DecodeCodec(step, bytes); });
+  add_decoder(codec, [=](const SharedBytes& bytes) { last->DecodeCodec(step, bytes, pool); });
   add_decoder(forward.message, [=](const SharedBytes& bytes) { run_last(codec, bytes); });
   add_decoder(gradient, [=](const SharedBytes& bytes) {
     first->RunBackward(*run_first().activations, bytes, pool);

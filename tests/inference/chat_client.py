@@ -68,6 +68,44 @@ def encode_texts(directory, texts):
     return [encoding.ids for encoding in rules.encode_batch(texts)]
 
 
+def apply_template(directory, records, mask_template=None, class_name="AutoTokenizer"):
+    """Returns the IDs and the mask of each record. `mask_template` has generation blocks."""
+    tokenizer = getattr(transformers, class_name).from_pretrained(directory)
+    results = []
+    for record in records:
+        arguments = {"conversation": record["messages"], "tools": record.get("tools"),
+                     "return_dict": True, **record.get("chat_template_kwargs", {})}
+        marked = tokenizer.apply_chat_template(**arguments, chat_template=mask_template,
+                                               return_assistant_tokens_mask=True)
+        assert marked["input_ids"] == tokenizer.apply_chat_template(**arguments)["input_ids"]
+        results.append([marked["input_ids"], marked["assistant_masks"]])
+    return results
+
+
+def compute_answer_loss(directory, sequences, masks):
+    model = transformers.AutoModelForCausalLM.from_pretrained(directory, dtype=torch.float32)
+    tokens = torch.tensor(sequences)
+    with torch.no_grad():
+        return model(tokens, labels=tokens.masked_fill(torch.tensor(masks) == 0, -100)).loss.item()
+
+
+def check_added_rows(directory, source_directory):
+    """Returns the number of added tokens, whose rows must be the mean of the source's."""
+    model, source = map(transformers.AutoModelForCausalLM.from_pretrained,
+                        [directory, source_directory])
+    size = source.config.vocab_size
+    for name in ["model.embed_tokens.weight", "lm_head.weight"]:
+        table, expected = model.get_parameter(name), source.get_parameter(name)
+        assert torch.equal(table[:size], expected)
+        assert torch.allclose(table[size:], expected.mean(0), atol=1e-6)
+    return model.config.vocab_size - size
+
+
+def write_parquet(path, records):
+    import pyarrow.parquet
+    pyarrow.parquet.write_table(pyarrow.Table.from_pylist(records), path)
+
+
 def generate_text(directory, prompt, token_count):
     tokenizer = transformers.AutoTokenizer.from_pretrained(directory)
     [tokens] = transformers.AutoModelForCausalLM.from_pretrained(directory).generate(

@@ -1,5 +1,6 @@
 """The libraries that read an export give a text the IDs of training."""
 
+import array
 import json
 import pathlib
 import shutil
@@ -8,7 +9,7 @@ import tarfile
 import pytest
 
 import test_exported_tokenizers
-from launched_run import run_farpipe
+from launched_run import check_success, run_farpipe
 from test_added_token_limits import THINK_TEXTS, copy_checkpoint, encode_with_export
 from test_added_tokens import create_added_token, update_json
 from test_exported_tokenizers import (BASE_END, PARSE, TEXTS, create_settings, prepare_texts,
@@ -117,17 +118,60 @@ def test_run_of_release_0_3_0_exports_the_tokens_that_it_trained(tmp_path, sourc
     assert encode_with_export(tmp_path / name) == split_documents(expected)
 
 
+def prepare_with_trained_tokenizer(directory, adds_space):
+    """Up to release 0.3.1, a trained tokenizer added no space."""
+    prepare_corpus(directory)
+    if adds_space:
+        return
+    check_success(run_farpipe("prepare", TEXT_PATH, "--vocab-size", 400, "--no-leading-space",
+                              "--output", directory / "corpus", "--overwrite", "--threads", 1))
+
+
+@pytest.mark.parametrize("adds_space", [False, True])
 @pytest.mark.parametrize("masks_documents", [False, True])
-def test_trained_tokenizer_tells_llama_cpp_what_precedes_a_prompt(tmp_path, masks_documents):
-    prepare_corpus(tmp_path)
+def test_trained_tokenizer_tells_llama_cpp_what_precedes_a_prompt(tmp_path, masks_documents,
+                                                                  adds_space):
+    prepare_with_trained_tokenizer(tmp_path, adds_space)
     train_model(tmp_path, "run", {"training.steps": 1, "training.mask_documents": masks_documents,
                                   "data.validation": "corpus/val_*.bin"})
     export = export_model(tmp_path / "run", tmp_path / "export")
     config = read_json(export / "tokenizer_config.json")
-    assert config["add_prefix_space"] is False
+    assert config["add_prefix_space"] is adds_space
     assert config.get("add_bos_token", True) != masks_documents
     # transformers advises changing the rules of a large tokenizer unless the version is 5 or later.
     assert read_json(export / "config.json")["transformers_version"] == "5.0.0"
+
+
+@pytest.mark.parametrize("setting", ["model.qkv_bias", "model.qk_norm", "model.attention_bias"])
+def test_export_names_the_llama_cpp_option_if_the_converter_ignores_the_key(tmp_path, setting):
+    prepare_with_trained_tokenizer(tmp_path, adds_space=False)
+    train_model(tmp_path, "run", {"training.steps": 1, setting: True, "compression.ratio": 1})
+    export = tmp_path / "export"
+    result = run_farpipe("export", tmp_path / "run", "--output", export)
+    assert result.returncode == 0, result.stderr
+    is_qwen = read_json(export / "config.json")["model_type"] != "llama"
+    assert is_qwen == (setting != "model.attention_bias")
+    option = "--override-kv tokenizer.ggml.add_space_prefix=bool:false"
+    assert (option in result.stderr) == ("llama-quantize" in result.stderr) == is_qwen
+    assert any(option in path.read_text() for path in export.glob("README.md")) == is_qwen
+
+
+def test_new_tokenizer_has_the_space_that_llama_cpp_adds_to_qwen_prompts(tmp_path, sources):
+    texts = [*TEXTS, "the", " the", "  the", "\nthe", "\u2581the", "the \u2581"]
+    (tmp_path / "texts.jsonl").write_text(
+        "".join(json.dumps({"text": text}) + "\n" for text in texts))
+    check_success(run_farpipe("prepare", tmp_path / "texts.jsonl", "--vocab-size", 400, "--output",
+                              tmp_path / "corpus", "--validation-fraction", 0.2, "--threads", 1))
+    train_model(tmp_path, "run", create_settings(
+        sources, {"model.qk_norm": True, "training.mask_documents": True}, ["corpus"]))
+    result = check_success(run_farpipe("export", tmp_path / "run", "--output", tmp_path / "export"))
+    assert "llama.cpp" not in result.stderr and not (tmp_path / "export/README.md").exists()
+    assert read_json(tmp_path / "export/tokenizer_config.json")["add_prefix_space"] is True
+    tokens = list(array.array("H", b"".join(
+        path.read_bytes()[1024:] for path in tmp_path.glob("corpus/*.bin"))))
+    [description] = call_client("chat_client.py", [["describe_export", tmp_path / "export", texts]])
+    assert sorted(description["rows"]) == split_documents(tokens)
+    assert description["texts"] == texts
 
 
 def test_byte_level_prefix_space_is_kept_for_transformers_4(tmp_path, sources):

@@ -117,6 +117,27 @@ TEST(Int8AttentionTest, SmallOutputGradientsReachValueGradient) {
   EXPECT_NEAR(ComputeRetainedShare(1000, measure), 1, 0.1);
 }
 
+// AVX2 adds runs of products in 16 bits while their weights are small enough. Here every value has
+// the largest integer, and the queries range from flat to sharp, so a run too many overflows.
+TEST(Int8AttentionTest, EqualValuesHaveSameBitsEverywhere) {
+  constexpr size_t kLength = 512;
+  Head head(kLength, 1, 1);
+  for (size_t token = 0; token < kLength; ++token) {
+    for (size_t i = 0; i < kHeadSize; ++i) {
+      head.value(token, i) = RoundToBf16(i == 0 ? 1 : 0);  // Its rotation is constant.
+      head.query(token, i) =
+          RoundToBf16(ConvertToFloat(head.query(token, i)) * static_cast<float>(token % 61) / 100);
+    }
+  }
+  ExpectSameBitsEverywhere([&](ThreadPool& /*pool*/) {
+    const Passes passes = RunPasses(NumberFormat::kInt8, head, kLength);
+    for (size_t query = 0; query < kLength; ++query) {
+      EXPECT_NEAR(ConvertToFloat(passes.output(query, 0)), 1, 0.05);
+    }
+    return ComputeMatrixDigest(passes.output);
+  });
+}
+
 constexpr size_t kBiasedLength = 200;
 
 // Neither bias changes the softmax. The queries have theirs from `first_biased_query` on.

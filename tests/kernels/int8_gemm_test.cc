@@ -104,7 +104,8 @@ TEST_P(Int8ShapeTest, AccumulatesIntoAViewAndLeavesItsSurroundings) {
 INSTANTIATE_TEST_SUITE_P(Shapes, Int8ShapeTest,
                          testing::Values(Shape{1, 1, 70}, Shape{2, 63, 129}, Shape{3, 64, 64},
                                          Shape{7, 65, 17}, Shape{11, 513, 33}, Shape{135, 130, 9},
-                                         Shape{8, 2700, 20}));
+                                         Shape{8, 2700, 20}, Shape{181, 1100, 133},
+                                         Shape{101, 1100, 133}));
 
 TEST(Int8GemmTest, ExtremeBytesDoNotSaturate) {
   constexpr size_t kDepth = kMaxInt8BlockSize / kWordBytes;

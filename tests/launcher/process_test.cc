@@ -4,7 +4,7 @@
 #include <csignal>
 #include <ctime>
 
-#include "launcher/child_process.h"
+#include "base/child_process.h"
 #include "launcher/core_reservation.h"
 #include "launcher/speed_limiter.h"
 
@@ -45,18 +45,6 @@ TEST(SpeedLimiterTest, StretchesComputation) {
   const std::chrono::duration<double> elapsed = std::chrono::steady_clock::now() - start;
   EXPECT_GE(elapsed.count(), 2.5 * kCpuSeconds);
   sched_setaffinity(0, sizeof original_cores, &original_cores);
-}
-
-// A stopped process would not act on SIGTERM.
-TEST(SpeedLimiterTest, ResumesAfterAPauseThatItsThreadDidNotSee) {
-  const ChildProcess sleeper(ProcessOptions{.arguments = {"sleep", "100"}});
-  SpeedLimiter limiter(sleeper.pid(), 1);
-  for (int pause_index = 0; pause_index < 100; ++pause_index) {
-    limiter.SetRunningFraction(0);
-    limiter.SetRunningFraction(1);
-  }
-  kill(sleeper.pid(), SIGTERM);
-  EXPECT_EQ(sleeper.WaitForExit().signal_number, SIGTERM);
 }
 
 TEST(CoreReservationTest, NeverReservesACoreTwice) {

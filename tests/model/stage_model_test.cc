@@ -7,6 +7,7 @@
 #include <functional>
 #include <limits>
 
+#include "kernels/block_cache.h"
 #include "kernels/test_matrices.h"
 #include "model/random_stage.h"
 #include "model/reference_model.h"
@@ -258,6 +259,77 @@ TEST_P(WholeModelTest, InputGradientKeepsTheSmallProbabilities) {
   for (float& value : gradient.span()) value /= kLossScale;
   EXPECT_LT(ComputeRelativeError(gradient.span(), expected.input_gradient),
             GetParam() == NumberFormat::kInt8 ? 0.04 : 0.03);
+}
+
+TEST_P(WholeModelTest, SampledAttentionOfDocumentsHasSameBitsEverywhere) {
+  StageShape shape = SetFormat(CreateShape(24, 4, 450, 2, true, false), GetParam());
+  EnableAttentionFeatures(shape);
+  shape.vocab_size = 300;
+  shape.document_end_token = 3;
+  const RandomStage stage(shape, 3);
+  const Digest exact_digest = RunStage(shape, stage, pool_).ComputeResultDigest();
+  shape.is_backward_sampled = true;
+  ExpectSameBitsEverywhere([&](ThreadPool& pool) {
+    const Digest digest = RunStage(shape, stage, pool).ComputeResultDigest();
+    EXPECT_NE(digest, exact_digest);
+    return digest;
+  });
+}
+
+// With equal draws, the errors of equal sequences would add up instead of averaging out.
+TEST_P(WholeModelTest, EqualSequencesDrawDifferentQueries) {
+  constexpr size_t kLength = 384;
+  StageShape shape = SetFormat(CreateShape(16, 1, kLength, 1, false, false), GetParam());
+  RandomStage stage(shape, 2);
+  for (Matrix<float>* const rows : {&stage.input, &stage.output_gradient}) {
+    CopyMatrix<float>(rows->view().SliceRows(0, kLength), rows->view().SliceRows(kLength, kLength));
+  }
+  for (const bool is_sampled : {false, true}) {
+    shape.is_backward_sampled = is_sampled;
+    const StageResult result = RunStage(shape, stage, pool_);
+    const std::span<const float> gradient = result.input_gradient.span();
+    EXPECT_EQ(
+        std::ranges::equal(gradient.first(gradient.size() / 2), gradient.last(gradient.size() / 2)),
+        !is_sampled);
+  }
+}
+
+TEST_P(WholeModelTest, ActivationSizesCountAttentionSamplers) {
+  StageShape shape = SetFormat(CreateShape(8, 2, 2200, 1, false, false), GetParam());
+  const RandomStage stage(shape, 2);
+  const auto measure_uncounted_bytes = [&] {
+    const StageModel model(shape, stage.parameters, pool_);
+    Matrix<float> hidden = CloneMatrix(stage.input);
+    ModelActivations activations;
+    model.RunForward(stage.batch, hidden.view(), &activations, pool_);
+    const size_t used_bytes = GetBlockCache().GetUsedBytes();
+    activations = {};
+    return static_cast<int64_t>(used_bytes - GetBlockCache().GetUsedBytes()) -
+           static_cast<int64_t>(
+               ComputeActivationSizes(shape, stage.token_count).after_forward_bytes);
+  };
+  const int64_t exact_bytes = measure_uncounted_bytes();
+  shape.is_backward_sampled = true;
+  EXPECT_EQ(measure_uncounted_bytes(), exact_bytes);
+}
+
+TEST_P(WholeModelTest, SampledLogitsChangeOnlyTheGradientsAndFollowTheStream) {
+  StageShape shape = SetFormat(CreateShape(37, 2, 150, 0, false, true), GetParam());
+  shape.vocab_size = 1031;
+  RandomStage stage(shape, 2);
+  const StageResult exact = RunStage(shape, stage, pool_);
+  shape.is_backward_sampled = true;
+  const StageResult sampled = RunStage(shape, stage, pool_);
+  EXPECT_EQ(sampled.loss, exact.loss);
+  for (size_t i = 0; i < exact.parameter_gradients.size(); ++i) {
+    EXPECT_LT(ComputeRelativeError(sampled.parameter_gradients[i], exact.parameter_gradients[i]),
+              0.15);
+  }
+  EXPECT_LT(ComputeRelativeError(sampled.input_gradient.span(), exact.input_gradient.span()), 0.15);
+  ExpectSameBitsEverywhere(
+      [&](ThreadPool& pool) { return RunStage(shape, stage, pool).ComputeResultDigest(); });
+  stage.batch.sampling_stream = RandomStream{1};
+  EXPECT_NE(RunStage(shape, stage, pool_).ComputeResultDigest(), sampled.ComputeResultDigest());
 }
 
 TEST_P(WholeModelTest, RefusesTokenOutsideVocabulary) {

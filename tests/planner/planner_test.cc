@@ -14,7 +14,7 @@ namespace {
 using ::testing::ElementsAre;
 using ::testing::HasSubstr;
 
-constexpr Hardware kHardware{.teraflops = 0.01};
+const Hardware kHardware{.teraflops = 0.01};
 
 // Four stages of two layers. Stages 0 and 1 are in the east, and each has two replicas.
 Config CreateConfig(double mbit_per_second, double ratio) {
@@ -156,7 +156,7 @@ TEST(PredictionTest, UpdateDelayHidesFillAndDrain) {
 TEST(PredictionTest, SiteLossStallsUnlessTheOtherSitesHoldEveryStage) {
   Config config = CreateConfig(100, 8);
   StageCostModel cost_model(kHardware);
-  const SiteLoss stall = PredictWithModel(config, cost_model).site_losses.at(1);
+  const PredictedSiteLoss stall = PredictWithModel(config, cost_model).site_losses.at(1);
   EXPECT_EQ(stall.site, "west");
   EXPECT_THAT(stall.lost_stages, ElementsAre(2, 3));
   EXPECT_TRUE(stall.recovery_seconds && !stall.step_seconds);

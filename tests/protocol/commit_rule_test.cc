@@ -8,6 +8,7 @@
 #include <functional>
 
 #include "codec/errors.h"
+#include "kernels/thread_pool.h"
 #include "protocol/commit/audit.h"
 #include "protocol/commit/provenance.h"
 #include "support/minimal_run.h"
@@ -260,7 +261,9 @@ TEST(CommitRuleTest, ExcludesOnlyAWorkerThatIsOutvotedOnEqualInputs) {
        [](Facts& facts) { facts.AddStateOfC().authors["c"].total_digest = kOtherDigest; },
        kAgreement},
       {"a state with another gradient norm of the same total",
-       [](Facts& facts) { facts.AddStateOfC().info.metrics["gradient_norm"] = 1; },
+       [](Facts& facts) {
+         facts.AddStateOfC().info.metrics = StateMetrics({{"gradient_norm", 1}});
+       },
        kAgreement,
        {"c"}},
       {"a state from other feedback",
@@ -542,8 +545,9 @@ TEST(CommitRuleTest, DetectsAWrongBitInEveryFieldOfTheRecord) {
 }
 
 TEST(ProvenanceTest, SplitsWhatWasAppendedAndRefusesEveryTruncation) {
+  ThreadPool pool;
   const SharedBytes bytes =
-      AppendProvenance(SharedBytes(Bytes(9, 0xff)), CreateProvenance(kResult));
+      AppendProvenance(SharedBytes(Bytes(9, 0xff)), CreateProvenance(kResult), pool);
   EXPECT_EQ(SplitProvenance(bytes).sum.size(), 9);
   EXPECT_EQ(SplitProvenance(bytes).provenance, CreateProvenance(kResult));
   for (size_t size = 0; size < bytes.size(); ++size) {

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "codec/errors.h"
+#include "kernels/thread_pool.h"
 #include "support/expect_error.h"
 
 namespace farpipe {
@@ -13,7 +14,8 @@ void AddSum(SumShard shard, const std::vector<int>& microbatches, uint64_t gradi
   SumKey key{shard};
   for (const int microbatch : microbatches) key.microbatches.Insert(Microbatch(microbatch));
   const SumProvenance provenance{{Microbatch(microbatches.front())}, {0, 1}, {0, gradients_digest}};
-  sums[key] = AppendShardProvenance(SharedBytes(Bytes(1)), shard, provenance);
+  ThreadPool pool;
+  sums[key] = AppendShardProvenance(SharedBytes(Bytes(1)), shard, provenance, pool);
 }
 
 TEST(EncodedSumsTest, EachContributorIsCountedOnceHoweverManyShardsItsSumHas) {

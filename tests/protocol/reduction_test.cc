@@ -53,8 +53,8 @@ TEST(ReductionTest, DropPartialSumsKeepsOneTotalThatYieldsTheSameState) {
     assignment.shards[0].peers.push_back({"peer", microbatches});
     ReceivedObject& object = partial_sums.emplace_back();
     object.key = {step, ObjectKind::kSum, Stage(0), {}, microbatches};
-    object.bytes =
-        AppendProvenance(engine->EncodeSum(*sum, false, pool), {{microbatch}, {0, 1}, {1, 0}});
+    object.bytes = AppendProvenance(engine->EncodeSum(*sum, false, pool),
+                                    {{microbatch}, {0, 1}, {1, 0}}, pool);
   }
   Reduction reduction(context, step);
   reduction.SetAssignment(assignment);

@@ -9,6 +9,8 @@ import math
 import torch
 import torch.nn.functional as functional
 
+PROMPT_FLAG = 1 << 30
+
 
 def normalize(settings, hidden, gain):
     mean_square = hidden.square().mean(-1, keepdim=True)
@@ -78,7 +80,9 @@ def cross_boundary(weights, boundary, inputs, hidden):
 
 
 def compute_loss_and_gradients(settings, weights, tokens):
-    """`tokens` is [sequences, sequence_length + 1]."""
+    """`tokens` is [sequences, sequence_length + 1]. A target with PROMPT_FLAG has no loss."""
+    has_loss = tokens[:, 1:] < PROMPT_FLAG
+    tokens = tokens % PROMPT_FLAG
     weights = {name: value.clone().requires_grad_(not name.endswith("expansion"))
                for name, value in weights.items()}
     inputs = tokens[:, :-1]
@@ -90,17 +94,24 @@ def compute_loss_and_gradients(settings, weights, tokens):
         for layer in itertools.islice(layers, layer_count):
             hidden = run_layer(settings, weights, layer, hidden, mask)
     logits = normalize(settings, hidden, weights["model.norm.weight"]) @ weights["lm_head.weight"].T
-    loss = functional.cross_entropy(logits.flatten(0, 1), tokens[:, 1:].flatten())
+    logits = logits[has_loss]
+    loss = functional.cross_entropy(logits, tokens[:, 1:][has_loss])
     (loss + settings.get("training.z_loss", 0) * logits.logsumexp(-1).square().mean()).backward()
     return loss.item(), {name: value.grad for name, value in weights.items() if value.requires_grad}
 
 
-def orthogonalize(matrix):
+def orthogonalize(matrix, version=1):
     """Muon's Newton-Schulz iteration, applied to the singular values."""
     left, values, right = torch.linalg.svd(matrix / matrix.norm(), full_matrices=False)
-    for _ in range(5):
-        values = 3.4445 * values - 4.7750 * values**3 + 2.0315 * values**5
-    return left * values @ right
+    polynomials, scale = [(3.4445, -4.7750, 2.0315)] * 5, 1.0
+    if version == 2 and len(values) >= 256:
+        values = values / torch.linalg.vector_norm(values, 8)
+        polynomials = [(7.2182, -19.5470, 13.7314), (4.0559, -3.4678, 0.7691),
+                       (3.7451, -3.0980, 0.6801), (2.5342, -1.8145, 0.4094)]
+        scale = 0.95
+    for linear, cubic, quintic in polynomials:
+        values = linear * values + cubic * values**3 + quintic * values**5
+    return scale * left * values @ right
 
 
 def project_to_tangent(projector, matrix):
@@ -152,7 +163,8 @@ class ReferenceOptimizer:
     def compute_muon_update(self, name, gradient, rate, weight_decay):
         momentum = self.settings["optimizer.momentum"]
         self.moments[name] = momentum * self.moments.get(name, 0) + gradient
-        direction = orthogonalize(gradient + momentum * self.moments[name])
+        direction = orthogonalize(gradient + momentum * self.moments[name],
+                                  self.settings.get("optimizer.newton_schulz_version", 1))
         scale = math.sqrt(max(1, gradient.shape[0] / gradient.shape[1]))
         return rate * (scale * direction + weight_decay * self.weights[name])
 

@@ -13,14 +13,17 @@ set_property(SOURCE sum_defects.cc PROPERTY COMPILE_DEFINITIONS FARPIPE_ADD_SYMB
 target_link_options(simulation INTERFACE
                     LINKER:--wrap=${add_symbol},--wrap=${encode_symbol},--undefined=__wrap_${add_symbol})
 
-# The same holds for machine_defects.cc, AddRounded and AssembleCommitRecord.
+# The same holds for machine_defects.cc, AddRounded, AssembleCommitRecord and ComputeDirection.
 set(accumulate_symbol _ZN7farpipe10AddRoundedEPKsiiSt4spanIlLm18446744073709551615EE)
 set(assemble_symbol
     _ZN7farpipe20AssembleCommitRecordEPKNS_12CommitRecordERKSt6vectorINS_9StateInfoESaIS4_EESt8optionalIdE)
+set(direction_symbol _ZN7farpipe16ComputeDirectionERKNS_17OptimizerSettingsERKNS_11MatrixInputERNS_10ThreadPoolE)
 set_property(SOURCE machine_defects.cc PROPERTY COMPILE_DEFINITIONS FARPIPE_ACCUMULATE_SYMBOL="${accumulate_symbol}"
-                                                                    FARPIPE_ASSEMBLE_SYMBOL="${assemble_symbol}")
+                                                                    FARPIPE_ASSEMBLE_SYMBOL="${assemble_symbol}"
+                                                                    FARPIPE_DIRECTION_SYMBOL="${direction_symbol}")
 target_link_options(simulation INTERFACE
-                    LINKER:--wrap=${accumulate_symbol},--wrap=${assemble_symbol},--undefined=__wrap_${assemble_symbol})
+                    LINKER:--wrap=${accumulate_symbol},--wrap=${assemble_symbol},--undefined=__wrap_${assemble_symbol}
+                    LINKER:--wrap=${direction_symbol})
 
 add_executable(simulate simulate_main.cc)
 target_link_libraries(simulate PRIVATE simulation)

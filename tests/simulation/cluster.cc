@@ -56,6 +56,7 @@ void Cluster::RunUntilCommit(Step step, Duration timeout) {
 
 void Cluster::RecordFault(std::string_view subject, std::string_view description) {
   settled_time_ = world_.queue.GetTime() + kSettlingTime;
+  exemptions_.OnFault();
   world_.Trace(subject, "FAULT {}", description);
 }
 
@@ -63,6 +64,7 @@ void Cluster::RecordMachineFault(Machine& machine, std::string_view description)
   // Workers that start together dial each other at once, without any backoff.
   const Time now = world_.queue.GetTime();
   machine.settled_time = now == 0s && description == "start" ? 2s : now + kSettlingTime;
+  if (now > 0s) exemptions_.OnFault();
   world_.Trace(machine.worker.name, "FAULT {}", description);
 }
 
@@ -76,6 +78,7 @@ void Cluster::StartProcess(Machine& machine, int run_index, const ReplayState& r
   const int computed_index = replay.run_index.value_or(run_index);
   machine.run_index = run_index;
   machine.replay = replay;
+  exemptions_.OnProcessStarted(machine);
   CreateProcess(machine, runs_[run_index].history, GetDefinition(machine, computed_index));
 }
 
@@ -87,12 +90,20 @@ void Cluster::EndProcess(Machine& machine, bool has_power) {
   if (machine.process) machine.process->InterruptDiskJob();
   network_.DetachProcess(machine.worker.name, has_power);
   machine.process.reset();
+  exemptions_.OnProcessEnded(machine);
 }
 
 void Cluster::KillWorker(Machine& machine) {
   if (!machine.process) return;
   RecordMachineFault(machine, "kill");
   EndProcess(machine, true);
+}
+
+void Cluster::DrainWorker(Machine& machine) {
+  if (!machine.process || machine.outcome) return;
+  RecordMachineFault(machine, "drain");
+  exemptions_.OnDrainRequested(machine);
+  machine.process->DeliverInput([](Node& node) { node.RequestDrain(); });
 }
 
 void Cluster::CutPower(Machine& machine) {
@@ -242,6 +253,7 @@ void Cluster::OnEvent(Machine& machine, const Event& event) {
   if (world_.trace_level != TraceLevel::kNone)
     world_.Trace(machine.worker.name, "{}", FormatEvent(event));
   if (event_listener_) event_listener_(machine, event);
+  exemptions_.OnEvent(machine, event);
   if (event.kind == EventKind::kStart) machine.has_open_store = true;
   if (event.kind == EventKind::kUpdate &&
       std::ssize(machine.process->GetNode().GetHostedStages()) >

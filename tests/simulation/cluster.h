@@ -33,6 +33,8 @@ class Cluster : public BasicCluster {
   void StartWorker(Machine& machine);
   void StartAllWorkers();
   void KillWorker(Machine& machine);
+  // As SIGTERM. The process ends by itself.
+  void DrainWorker(Machine& machine);
   void CutPower(Machine& machine);
   void RetireMachine(Machine& machine, bool has_power);
   void SetPaused(Machine& machine, bool is_paused);
@@ -105,6 +107,7 @@ class Cluster : public BasicCluster {
   void CheckDisk(Machine& machine);
   void CheckReplacedDisk(Machine& machine);
 
+  ExemptionChecker exemptions_{world_};
   std::deque<SimulatedRun> runs_;
   std::function<void(const Machine&, const Event&)> event_listener_;
   Time settled_time_{0};

@@ -7,7 +7,7 @@ namespace farpipe::simulation {
 
 SafetyChecker& Cluster::AddRun(SimulatedRun run) {
   run.checker = std::make_unique<SafetyChecker>(
-      world_, *run.oracle, run.history,
+      world_, *run.oracle, run.history, exemptions_,
       [this](const Machine& machine) { return ListSettledPeers(machine); });
   return *runs_.emplace_back(std::move(run)).checker;
 }

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "simulation/damaged_state_filter.h"
+#include "simulation/drain_checks.h"
 #include "simulation/stale_codec_filter.h"
 
 namespace farpipe::simulation {
@@ -39,7 +40,8 @@ enum class Fault : uint8_t {
 
 class FaultCampaign {
  public:
-  FaultCampaign(Cluster& cluster, bool has_forks) : cluster_(cluster), has_forks_(has_forks) {
+  FaultCampaign(Cluster& cluster, bool has_forks, bool has_drains = false)
+      : cluster_(cluster), has_forks_(has_forks), has_drains_(has_drains) {
     // A seed uses a subset of the faults, so that some repeat one kind many times.
     const auto share = random_.DrawElement<double>({0.1, 0.3, 1});
     while (faults_.empty()) {
@@ -61,6 +63,7 @@ class FaultCampaign {
       cluster_.RunFor(random_.DrawElement<Duration>({0s, 0s, 0s, 50ms, 2s}));
       ForkRun();
     }
+    if (has_drains_) DrainHealthyWorkers();
     for (int round = random_.DrawInteger(0, 8); round > 0 && !IsCommitted(final_step_); --round) {
       RunRound();
     }
@@ -88,11 +91,53 @@ class FaultCampaign {
     for (int count = random_.DrawInteger(1, 4); count > 0; --count) {
       RunBriefly();
       if (has_forks_) SteerRun();
-      InjectFault(random_.DrawElement(faults_), DrawVictims());
+      if (has_drains_ && random_.DrawBool(0.5)) {
+        DrainAmidFaults();
+      } else {
+        InjectFault(random_.DrawElement(faults_), DrawVictims());
+      }
     }
     if (random_.DrawBool(0.5)) RequireOwedProgress();
     RunBriefly();
     RepairFaults(random_.DrawElement<double>({0.5, 1}));
+  }
+
+  // Without another fault, no agreed step is lost, even if the drained disks vanish.
+  void DrainHealthyWorkers() {
+    const Step start_step(random_.DrawInteger<int64_t>(1, final_step_.value() / 2));
+    const auto is_ready = [&] { return FindAgreedStep(cluster_) >= start_step; };
+    if (!cluster_.RunUntil(is_ready, kProgressTimeout)) return;
+    cluster_.RunFor(world_.DrawDuration(0s, 100ms));
+    const MachineList victims = DrawVictims();
+    const Step step = FindAgreedStep(cluster_);
+    DrainWorkers(cluster_, victims, random_.DrawElement<Duration>({0s, 0s, 10ms, 300ms}));
+    const MachineList others = cluster_.ListMachines(
+        [&](const Machine& machine) { return std::ranges::count(victims, &machine) == 0; });
+    // A worker that is still joining cannot be given a state.
+    const bool is_handed_over = std::ranges::any_of(others, [&](const Machine* machine) {
+      return cluster_.checker().GetLogEnd(*machine) >= step;
+    });
+    cluster_.RunFor(1s);
+    CheckStepIsSaved(cluster_, step, is_handed_over ? others : cluster_.ListMachines());
+    if (is_handed_over) WipeDisks(victims);
+    cluster_.StartAllWorkers();
+  }
+
+  void DrainAmidFaults() {
+    const MachineList victims = DrawVictims();
+    const Time start_time = world_.queue.GetTime();
+    for (Machine* victim : victims) cluster_.DrainWorker(*victim);
+    cluster_.RunFor(world_.DrawDuration(0s, random_.DrawElement<Duration>({0s, 50ms, 500ms})));
+    const Fault fault = random_.DrawElement(faults_);
+    // A process that starts now has had no signal.
+    if (fault != Fault::kRestart) InjectFault(fault, DrawVictims());
+    RunUntilDrained(cluster_, victims, start_time);
+    WipeDisks(victims);
+  }
+
+  void WipeDisks(const MachineList& machines) {
+    if (random_.DrawBool(0.5)) return;
+    for (Machine* machine : machines) cluster_.ReplaceDisk(*machine, {});
   }
 
   void SteerRun() {
@@ -325,6 +370,7 @@ class FaultCampaign {
   World& world_ = cluster_.world();
   SeededRandom& random_ = world_.random;
   const bool has_forks_;
+  const bool has_drains_;
   Step final_step_ = cluster_.oracle().GetFinalStep();
   std::vector<Fault> faults_;
   std::map<WorkerName, FakeFileSystem::Image> old_images_;
@@ -355,6 +401,8 @@ bool CreateRandomFork(Cluster& cluster) {
 }
 
 void RunFaultCampaign(Cluster& cluster) { FaultCampaign(cluster, false).Run(); }
+
+void RunDrainCampaign(Cluster& cluster) { FaultCampaign(cluster, false, true).Run(); }
 
 void RunForkCampaign(Cluster& cluster) { FaultCampaign(cluster, true).Run(); }
 

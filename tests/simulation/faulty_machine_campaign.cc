@@ -5,6 +5,15 @@
 namespace farpipe::simulation {
 namespace {
 
+MachineDefect DrawDefect(World& world) {
+  const bool affects_division =
+      world.scenario.thresholds.always_divides_updates && world.random.DrawBool(0.7);
+  return static_cast<MachineDefect>(
+      affects_division ? world.random.DrawInteger(static_cast<int>(MachineDefect::kDirection),
+                                                  static_cast<int>(MachineDefect::kApplication))
+                       : world.random.DrawInteger(0, static_cast<int>(MachineDefect::kRecord)));
+}
+
 // A stage's only machine is not audited, so every stage keeps a running healthy replica.
 class FaultyMachineCampaign {
  public:
@@ -79,8 +88,7 @@ class FaultyMachineCampaign {
   Cluster& cluster_;
   World& world_ = cluster_.world();
   SafetyChecker& checker_ = cluster_.checker();
-  const MachineDefect defect_ = static_cast<MachineDefect>(
-      world_.random.DrawInteger(0, static_cast<int>(MachineDefect::kRecord)));
+  const MachineDefect defect_ = DrawDefect(world_);
   const MachineList healthy_ = cluster_.ListMachines(
       [this](const Machine& machine) { return !world_.scenario.IsFaulty(machine.worker.name); });
   int rename_count_ = 0;

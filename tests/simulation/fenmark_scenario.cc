@@ -5,11 +5,14 @@
 
 namespace farpipe::simulation {
 
-Oracle ComputeFenmarkOracle(int step_count, int microbatch_count, int stage_count) {
-  return ComputeOracle(CreateMinimalRun(stage_count, "scalar",
-                                        {fmt::format("training.steps={}", step_count),
-                                         fmt::format("training.microbatches={}", microbatch_count),
-                                         "training.validation_microbatches=0"}));
+Oracle ComputeFenmarkOracle(int step_count, int microbatch_count, int stage_count,
+                            int group_parameter_count) {
+  return ComputeOracle(
+      CreateMinimalRun(stage_count, "scalar",
+                       {fmt::format("training.steps={}", step_count),
+                        fmt::format("training.microbatches={}", microbatch_count),
+                        fmt::format("optimizer.clip_group_parameters={}", group_parameter_count),
+                        "training.validation_microbatches=0"}));
 }
 
 Scenario CreateFenmarkScenario(const Oracle& oracle, const std::string& config_name) {

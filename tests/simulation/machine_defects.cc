@@ -1,8 +1,10 @@
-// The linker redirects the product's calls of AddRounded and AssembleCommitRecord to this file.
+// The linker redirects the product's calls of AddRounded, AssembleCommitRecord and ComputeDirection
+// to this file.
 
 #include "simulation/machine_defects.h"
 
 #include "simulation/sum_defects.h"
+#include "stage/matrix_direction.h"
 #include "stage/state_info.h"
 #include "stage/sum_kernels.h"
 
@@ -12,6 +14,8 @@ decltype(AddRounded) AddCorrectRounded asm("__real_" FARPIPE_ACCUMULATE_SYMBOL);
 decltype(AddRounded) AddDefectiveRounded asm("__wrap_" FARPIPE_ACCUMULATE_SYMBOL);
 decltype(AssembleCommitRecord) AssembleCorrectRecord asm("__real_" FARPIPE_ASSEMBLE_SYMBOL);
 decltype(AssembleCommitRecord) AssembleDefectiveRecord asm("__wrap_" FARPIPE_ASSEMBLE_SYMBOL);
+decltype(ComputeDirection) ComputeCorrectDirection asm("__real_" FARPIPE_DIRECTION_SYMBOL);
+decltype(ComputeDirection) ComputeDefectiveDirection asm("__wrap_" FARPIPE_DIRECTION_SYMBOL);
 
 namespace {
 
@@ -33,7 +37,35 @@ void InjectWrongRounding(Machine& machine, std::string_view job_name) {
   };
 }
 
+// Runs before each job of a machine that has a defect of divided updates.
+void ApplyUpdateDefect(MachineDefect defect, const JobLabel& label) {
+  const UpdatePart part = label.update_part;
+  const bool is_general = defect == MachineDefect::kOrthogonalization;
+  const bool has_wrong_direction =
+      (part == UpdatePart::kDirection && (is_general || defect == MachineDefect::kDirection)) ||
+      (part == UpdatePart::kAudit && (is_general || defect == MachineDefect::kUpdateAudit));
+  current_defect = has_wrong_direction ? std::optional(MachineDefect::kDirection) : std::nullopt;
+  if ((part == UpdatePart::kApplication && defect == MachineDefect::kApplication) ||
+      ((part == UpdatePart::kNone || part >= UpdatePart::kFirstSegment) && is_general &&
+       label.name == std::string_view("update"))) {
+    std::fesetround(FE_TOWARDZERO);
+  }
+}
+
 }  // namespace
+
+// The result is plausible, and names the correct input.
+SharedBytes ComputeDefectiveDirection(const OptimizerSettings& settings, const MatrixInput& input,
+                                      ThreadPool& pool) {
+  if (current_defect != MachineDefect::kDirection)
+    return ComputeCorrectDirection(settings, input, pool);
+  std::vector<float> values(input.values.data, input.values.GetRow(input.values.row_count));
+  std::ranges::reverse(values);
+  return ComputeCorrectDirection(
+      settings,
+      {nullptr, {values.data(), input.values.row_count, input.values.column_count}, input.digest},
+      pool);
+}
 
 void AddDefectiveRounded(const int16_t* rounded, int shift, int sign, std::span<int64_t> sums) {
   AddCorrectRounded(rounded, shift, sign, sums);
@@ -72,6 +104,13 @@ void InjectMachineDefect(Machine& machine, MachineDefect defect) {
       return InjectSumDefect(machine, SumDefect::kAddition);
     case MachineDefect::kRecord:
       machine.run_round = call_with_defect;
+      return;
+    case MachineDefect::kDirection:
+    case MachineDefect::kOrthogonalization:
+    case MachineDefect::kUpdateAudit:
+    case MachineDefect::kApplication:
+      machine.run_job = call_with_defect;
+      machine.before_task = std::bind_front(ApplyUpdateDefect, defect);
   }
 }
 

@@ -80,6 +80,18 @@ AUDIT_BUGS = {
     ],
 }
 
+# Only a faulty machine that takes part in a divided update can show these.
+DIVISION_BUGS = {
+    "an author that has not recomputed its peers' directions": [
+        ("src/protocol/replica/divided_updates.cc",
+         "std::ranges::any_of(division.matrices, is_unaudited)",
+         "false && std::ranges::any_of(division.matrices, is_unaudited)")
+    ],
+    "an audit of an update that accepts any direction": [
+        ("src/protocol/replica/divided_updates.cc", "unaudited_digest == digest", "true")
+    ],
+}
+
 
 def build_simulator(thread_count):
     subprocess.run(["cmake", "--build", "build", "--target", "simulate", f"-j{thread_count}"],
@@ -130,8 +142,9 @@ def main():
     build_simulator(options.threads)
     shutil.copy(SIMULATOR, CORRECT_SIMULATOR)
     missed_bugs = []
-    for bugs, seed_count, arguments in [(BUGS, options.count, []),
-                                        (AUDIT_BUGS, 5 * options.count, ["--faulty-worker"])]:
+    for bugs, seed_count, arguments in [
+            (BUGS, options.count, []), (AUDIT_BUGS, 5 * options.count, ["--faulty-worker"]),
+            (DIVISION_BUGS, options.count, ["--faulty-machine", "--divided-updates"])]:
         subprocess.run([CORRECT_SIMULATOR, f"--count={seed_count}", f"--threads={options.threads}",
                         *arguments], check=True)
         for name in filter(lambda name: options.filter in name, bugs):

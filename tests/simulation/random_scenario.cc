@@ -93,20 +93,22 @@ ScaleThresholds DrawThresholds(bool is_wide, SeededRandom& random) {
 
 }  // namespace
 
-RunInputs DrawRun(SeededRandom& random) {
+RunInputs DrawRun(SeededRandom& random, bool may_delay_updates,
+                  std::vector<std::string> overrides) {
   const bool is_wide = random.DrawBool(0.08);
   const int microbatch_count =
       is_wide ? random.DrawInteger(kMaxNarrowMicrobatches + 1, 32)
               : random.DrawInteger(1, random.DrawBool(0.5) ? 4 : kMaxNarrowMicrobatches);
-  const std::vector<std::string> overrides = {
-      fmt::format("training.seed={}", random.DrawInteger(1, 1'000'000)),
-      // With the larger vocabulary, a state of the first or last stage takes several frames.
-      fmt::format("model.vocab_size={}", random.DrawBool(0.1) ? 1500 : 16),
-      fmt::format("training.steps={}", random.DrawInteger(6, 14)),
-      fmt::format("training.microbatches={}", microbatch_count),
-      fmt::format("training.update_delay={}", random.DrawInteger(0, 1)),
-      fmt::format("training.validate_every={}", random.DrawElement<int>({0, 1, 3, 4})),
-      fmt::format("training.validation_microbatches={}", random.DrawInteger(0, 3))};
+  overrides.insert(
+      overrides.end(),
+      {fmt::format("training.seed={}", random.DrawInteger(1, 1'000'000)),
+       // With the larger vocabulary, a state of the first or last stage takes several frames.
+       fmt::format("model.vocab_size={}", random.DrawBool(0.1) ? 1500 : 16),
+       fmt::format("training.steps={}", random.DrawInteger(6, 14)),
+       fmt::format("training.microbatches={}", microbatch_count),
+       fmt::format("training.update_delay={}", random.DrawInteger(0, may_delay_updates ? 1 : 0)),
+       fmt::format("training.validate_every={}", random.DrawElement<int>({0, 1, 3, 4})),
+       fmt::format("training.validation_microbatches={}", random.DrawInteger(0, 3))});
   const std::string quantizer = random.DrawElement(ListMinimalQuantizers());
   return CreateMinimalRun(random.DrawInteger(1, is_wide ? 3 : 4), quantizer, overrides);
 }

@@ -5,7 +5,8 @@
 
 namespace farpipe::simulation {
 
-RunInputs DrawRun(SeededRandom& random);
+RunInputs DrawRun(SeededRandom& random, bool may_delay_updates = true,
+                  std::vector<std::string> overrides = {});
 
 // Draws the workers, links, runtime settings and costs.
 Scenario DrawScenario(const RunDefinition& definition, SeededRandom& random);

@@ -1,6 +1,7 @@
 #include "simulation/safety_checker.h"
 
 #include "base/serialize.h"
+#include "protocol/context.h"
 #include "simulation/process.h"
 #include "store/run_directory.h"
 #include "store/store_reader.h"
@@ -14,18 +15,22 @@ constexpr Duration kMaxReportDelay = 300ms;
 
 // A replay, or a move to another stage, makes a replica drop its newer states.
 bool HasStateInMemory(const Machine& machine, Stage stage, Step min_step) {
-  const StateInfo* newest = machine.process->GetNode().FindNewestStateInfo(stage);
-  return newest != nullptr && newest->stage == stage && newest->step >= min_step;
+  const Node& node = machine.process->GetNode();
+  const StateInfo* newest = node.FindNewestStateInfo(stage);
+  return node.GetHostedStages().contains(stage) && newest != nullptr && newest->stage == stage &&
+         newest->step >= min_step;
 }
 
 }  // namespace
 
 SafetyChecker::SafetyChecker(const World& world, const Oracle& oracle, const RunHistory& history,
+                             const ExemptionChecker& exemptions,
                              SettledPeerLister list_settled_peers)
     : world_(world),
       oracle_(oracle),
       history_(history.empty() ? RunHistory{{.run_id = oracle.run_id}} : history),
       retention_(CreateRetentionPolicy(world.scenario.config.runtime, *oracle.definition)),
+      exemptions_(exemptions),
       list_settled_peers_(std::move(list_settled_peers)),
       auditor_(findings_, oracle.definition->training.microbatches) {}
 
@@ -46,7 +51,7 @@ void SafetyChecker::OnEvent(Machine& machine, const Event& event) {
     faulty_steps_.insert({event.step, event.step + 1, event.step + 2});
   }
   if (event.kind == EventKind::kExclude && world_.scenario.IsFaulty(machine.worker.name)) {
-    faulty_steps_.clear();
+    discarded_steps_.merge(std::exchange(faulty_steps_, {}));
   }
   CheckFindings();
   if (event.kind == EventKind::kStart) {
@@ -54,6 +59,7 @@ void SafetyChecker::OnEvent(Machine& machine, const Event& event) {
   }
   if (event.kind == EventKind::kUpdate) {
     update_times_[event.digest.value()].emplace(&machine, world_.queue.GetTime());
+    first_update_times_.emplace(event.digest.value(), world_.queue.GetTime());
   }
   if (event.kind == EventKind::kCommit && event.step > GetLogEnd(machine)) {
     throw Violation("{} announced the commit of step {}, but its durable log ends at step {}",
@@ -150,7 +156,7 @@ void SafetyChecker::OnDiskChanged(Machine& machine) {
   });
   AddDurableCheckpoints(machine, contents);
   while (GetCommitStep() < log_end) {
-    CheckCopies(machine, FindCheckpointStep(GetCommitStep() + 1));
+    CheckCopies(machine, FindCommittingStep(log_end));
     commit_times_.push_back(world_.queue.GetTime());
   }
 }
@@ -183,6 +189,20 @@ void SafetyChecker::OnDiskReplaced(Machine& machine) {
 Step SafetyChecker::FindCheckpointStep(Step step) const {
   while (!retention_.IsCheckpointStep(step)) ++step;
   return step;
+}
+
+Step SafetyChecker::FindCommittingStep(Step log_end) const {
+  const Step step = FindCheckpointStep(GetCommitStep() + 1);
+  if (step <= log_end) return step;
+  const std::vector<Digest>& digests = oracle_.GetCommit(log_end).state_digests;
+  const Time* save_time = FindOrNull(first_save_times_, digests.front());
+  if (save_time == nullptr) return step;
+  Time update_time{};
+  for (const Digest digest : digests) {
+    if (const Time* time = FindOrNull(first_update_times_, digest))
+      update_time = std::max(update_time, *time);
+  }
+  return exemptions_.AllowsEarlyCommit(log_end, update_time, *save_time) ? log_end : step;
 }
 
 // A log lacks the interval that is being committed, and may lack two whose appends are pending. A
@@ -222,6 +242,7 @@ void SafetyChecker::OnFinished(const Machine& machine) {
 // a second site: one that computed the previous state in time for its leader to know.
 void SafetyChecker::CheckCopies(const Machine& committer, Step step) {
   const std::vector<Machine*> peers = list_settled_peers_(committer);
+  for (const Machine* peer : peers) exemptions_.CheckWithdrawal(*peer);
   for (int stage = 0; stage < oracle_.definition->GetStageCount(); ++stage) {
     const std::set<const Machine*> holders = ListResumableHolders(step, stage);
     if (holders.size() < std::clamp<size_t>(peers.size(), 1, 2)) {
@@ -258,6 +279,10 @@ void SafetyChecker::ExcuseUncommittedResults() {
   faulty_steps_.clear();
 }
 
+void SafetyChecker::ExcuseDiscardedStates(const WorkerName& worker) {
+  for (const Step step : discarded_steps_) excused_states_.emplace(worker, step);
+}
+
 // `verify` is right to report results that a faulty worker caused and no audit discarded, because
 // its death did. Only the oracle can tell that no commit used them.
 bool SafetyChecker::IsCausedByFaultyWorker(const std::string& message) const {
@@ -265,6 +290,12 @@ bool SafetyChecker::IsCausedByFaultyWorker(const std::string& message) const {
   if (faulty_worker.empty() || !message.starts_with("divergence")) return false;
   if (message.find(" " + faulty_worker + " ") != std::string::npos) return true;
   if (message.find(" " + faulty_worker + "-") != std::string::npos) return true;
+  for (const auto& [worker, step] : excused_states_) {
+    if (message.find(" " + worker + " ") != std::string::npos &&
+        message.find(fmt::format(" step {} ", step)) != std::string::npos) {
+      return true;
+    }
+  }
   return std::any_of(excused_steps_.begin(), excused_steps_.end(), [&](Step step) {
     return message.find(fmt::format(" step {} ", step)) != std::string::npos;
   });

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "audit/history_auditor.h"
+#include "simulation/exemption_checker.h"
 #include "simulation/machine.h"
 #include "simulation/oracle.h"
 #include "store/retention_policy.h"
@@ -19,7 +20,7 @@ class SafetyChecker {
   using SettledPeerLister = std::function<std::vector<Machine*>(const Machine& machine)>;
 
   SafetyChecker(const World& world, const Oracle& oracle, const RunHistory& history,
-                SettledPeerLister list_settled_peers);
+                const ExemptionChecker& exemptions, SettledPeerLister list_settled_peers);
 
   // For a fork: its commits up to `step` are those that `parent` has checked.
   void InheritCommits(const SafetyChecker& parent, Step step);
@@ -37,6 +38,9 @@ class SafetyChecker {
   // contributed in its current epoch may correct workers disagree without an audit that discards
   // the work.
   void ExcuseUncommittedResults();
+  // Call when `worker`, whose only peer was the faulty worker, leaves for good. It can then not
+  // repeat the steps that an audit has discarded, and `verify` reports its states of those.
+  void ExcuseDiscardedStates(const WorkerName& worker);
   // Runs the checks of `farpipe verify` that need the whole history.
   void FinishAudit();
 
@@ -65,6 +69,8 @@ class SafetyChecker {
   bool IsCommittedState(const StateInfo& info) const;
   // Returns the first checkpoint step from `step` on.
   Step FindCheckpointStep(Step step) const;
+  // Returns the step whose checkpoints commit the next one, if a log ends at `log_end`.
+  Step FindCommittingStep(Step log_end) const;
   // The machines that have saved the state, and whose log has been close enough to resume from it.
   std::set<const Machine*> ListResumableHolders(Step step, int stage);
   std::set<std::string> ListHolderSites(Step step, int stage);
@@ -76,6 +82,7 @@ class SafetyChecker {
   const Oracle& oracle_;
   RunHistory history_;  // Also for a run that is not a fork.
   RetentionPolicy retention_;
+  const ExemptionChecker& exemptions_;
   SettledPeerLister list_settled_peers_;
   VerificationFindings findings_;
   HistoryAuditor auditor_;
@@ -85,10 +92,13 @@ class SafetyChecker {
   std::map<Digest, std::set<const Machine*>> holders_;
   std::map<const Machine*, Step> highest_log_ends_;  // Likewise.
   std::map<Digest, Time> first_save_times_;
+  std::map<Digest, Time> first_update_times_;
   std::map<Digest, std::map<const Machine*, Time>> update_times_;  // By their current process.
   std::vector<Time> commit_times_;
   std::set<Step> faulty_steps_;  // Whose uncommitted results the faulty worker may have changed.
   std::set<Step> excused_steps_;
+  std::set<Step> discarded_steps_;  // The `faulty_steps_` that an audit has discarded.
+  std::set<std::pair<WorkerName, Step>> excused_states_;
   std::map<EventKind, size_t> event_counts_;
   std::map<std::pair<Stage, Step>, int> add_counts_;
 };

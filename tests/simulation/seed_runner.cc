@@ -6,7 +6,9 @@
 #include "kernels/thread_pool.h"
 #include "simulation/fault_campaign.h"
 #include "simulation/faulty_machine_campaign.h"
+#include "simulation/memory_pressure.h"
 #include "simulation/random_scenario.h"
+#include "simulation/site_loss_campaign.h"
 #include "simulation/wrong_bits_campaign.h"
 
 namespace farpipe::simulation {
@@ -22,7 +24,11 @@ constexpr uint64_t kNoHomeStageSeedInterval = 5;
 constexpr uint64_t kSlowNetworkSeedInterval = 11;
 // Such a seed also runs a second campaign, with forks, on the same machines.
 constexpr uint64_t kForkSeedInterval = 3;
-enum StreamKey : uint64_t { kDefinitionStream, kScenarioStream };
+// Such a seed also runs its campaign on workers that are short of memory.
+constexpr uint64_t kMemorySeedInterval = 7;
+// The seeds after those with forks run a second campaign with drains, unless a worker is faulty.
+constexpr uint64_t kDrainSeedRemainder = 1;
+enum StreamKey : uint64_t { kDefinitionStream, kScenarioStream, kMemoryStream };
 
 thread_local uint64_t current_seed = 0;
 
@@ -62,12 +68,71 @@ std::string RunForkSeed(const Scenario& scenario, const Oracle& oracle, uint64_t
   }
 }
 
+// Returns the failure, or an empty string.
+std::string RunMemorySeed(Scenario scenario, const Oracle& oracle, uint64_t seed,
+                          TraceLevel trace_level, bool has_faulty_machine) {
+  SeededRandom random({kMemoryStream, seed});
+  LimitMemory(scenario, random);
+  Cluster cluster(std::move(scenario), oracle, seed, trace_level);
+  ApplyMemoryPressure(cluster, random);
+  cluster.world().Trace("", "CAMPAIGN WITH LITTLE MEMORY");
+  const std::string failure = RunCampaign(cluster, has_faulty_machine);
+  if (failure.empty()) return "";
+  if (trace_level != TraceLevel::kNone) cluster.TraceStatus();
+  return fmt::format("with little memory: {}", failure);
+}
+
+void AddStatistics(Cluster& cluster, SeedResults& results) {
+  results.simulated_time += cluster.world().queue.GetTime();
+  results.commit_count += cluster.checker().GetCommitStep().value();
+  for (const auto& [kind, count] : cluster.checker().GetEventCounts()) {
+    results.event_counts[kind] += count;
+  }
+}
+
+void RunSiteLossSeed(uint64_t seed, const Oracle& oracle, TraceLevel trace_level, std::mutex& mutex,
+                     SeedResults& results) {
+  current_seed = seed;
+  SeededRandom random({kScenarioStream, seed});
+  Scenario scenario = DrawSiteLossScenario(*oracle.definition, random);
+  if (trace_level != TraceLevel::kNone) fmt::print("{}\n", FormatConfig(scenario.config));
+  Cluster cluster(std::move(scenario), oracle, seed, trace_level);
+  std::string failure;
+  try {
+    RunSiteLossCampaign(cluster);
+  } catch (const std::exception& error) {
+    cluster.world().Trace("", "FAILURE {}", failure = error.what());
+  }
+  if (trace_level != TraceLevel::kNone) cluster.TraceStatus();
+  const std::lock_guard lock(mutex);
+  if (!failure.empty()) results.failures[seed] = failure;
+  AddStatistics(cluster, results);
+}
+
+// Returns the failure, or an empty string.
+std::string RunDrainSeed(Scenario scenario, const Oracle& oracle, uint64_t seed,
+                         TraceLevel trace_level) {
+  if (seed % 2 == 0) scenario.config.runtime.commit_every = scenario.config.runtime.snapshot_every;
+  Cluster cluster(std::move(scenario), oracle, ~seed, trace_level);
+  try {
+    cluster.world().Trace("", "CAMPAIGN WITH DRAINS");
+    RunDrainCampaign(cluster);
+    return "";
+  } catch (const std::exception& error) {
+    cluster.world().Trace("", "FAILURE {}", error.what());
+    if (trace_level != TraceLevel::kNone) cluster.TraceStatus();
+    return fmt::format("with drains: {}", error.what());
+  }
+}
+
 void RunSeed(uint64_t seed, const Oracle& oracle, TraceLevel trace_level,
-             HardwareFaults hardware_faults, std::mutex& mutex, SeedResults& results) {
+             HardwareFaults hardware_faults, bool divides_updates, std::mutex& mutex,
+             SeedResults& results) {
   current_seed = seed;
   SeededRandom random({kScenarioStream, seed});
   Scenario scenario = DrawScenario(*oracle.definition, random);
   if (seed % kStandbySitesSeedInterval == 0) UseStandbySites(scenario, random);
+  scenario.thresholds.always_divides_updates = divides_updates;
   const bool has_faulty_machine = hardware_faults == HardwareFaults::kFaultyMachine;
   if (has_faulty_machine) {
     AddFaultyMachine(scenario, random);
@@ -93,21 +158,28 @@ void RunSeed(uint64_t seed, const Oracle& oracle, TraceLevel trace_level,
   const bool has_forks = !has_faulty_machine && seed % kForkSeedInterval == 0;
   const std::string fork_failure =
       has_forks ? RunForkSeed(used_scenario, oracle, seed, trace_level) : "";
+  const std::string memory_failure =
+      seed % kMemorySeedInterval == 0
+          ? RunMemorySeed(used_scenario, oracle, seed, trace_level, has_faulty_machine)
+          : "";
+  const bool has_drains = !has_faulty_machine && used_scenario.faulty_worker.empty() &&
+                          seed % kForkSeedInterval == kDrainSeedRemainder;
+  const std::string drain_failure =
+      has_drains ? RunDrainSeed(used_scenario, oracle, seed, trace_level) : "";
 
   const std::lock_guard lock(mutex);
+  if (!memory_failure.empty()) results.failures[seed] = memory_failure;
+  if (!drain_failure.empty()) results.failures[seed] = drain_failure;
   if (!fork_failure.empty()) results.failures[seed] = fork_failure;
   if (!failure.empty()) results.failures[seed] = failure;
-  results.simulated_time += cluster.world().queue.GetTime();
-  results.commit_count += cluster.checker().GetCommitStep().value();
-  for (const auto& [kind, count] : cluster.checker().GetEventCounts()) {
-    results.event_counts[kind] += count;
-  }
+  AddStatistics(cluster, results);
 }
 
 }  // namespace
 
 SeedResults RunSeeds(uint64_t first_seed, uint64_t seed_count, int thread_count,
-                     TraceLevel trace_level, HardwareFaults hardware_faults) {
+                     TraceLevel trace_level, HardwareFaults hardware_faults, bool divides_updates,
+                     bool segments_updates) {
   for (const int signal_number : {SIGSEGV, SIGABRT, SIGFPE})
     std::signal(signal_number, ReportCrash);
   const uint64_t end_seed = first_seed + seed_count;
@@ -118,10 +190,19 @@ SeedResults RunSeeds(uint64_t first_seed, uint64_t seed_count, int thread_count,
   ThreadPool(thread_count).ParallelFor(end_group - first_group, [&](size_t index) {
     const uint64_t group = first_group + index;
     SeededRandom random({kDefinitionStream, group});
-    const Oracle oracle = ComputeOracle(DrawRun(random));
+    const bool loses_sites = hardware_faults == HardwareFaults::kLostSites;
+    std::vector<std::string> overrides;
+    if (segments_updates) {
+      overrides = {fmt::format("optimizer.clip_group_parameters={}", group % 2 == 0 ? 250 : 700)};
+    }
+    const Oracle oracle = ComputeOracle(
+        loses_sites ? DrawSiteLossRun(random, overrides)
+                    : DrawRun(random, /*may_delay_updates=*/!divides_updates, overrides));
     for (uint64_t seed = std::max(group * kSeedsPerDefinition, first_seed);
          seed < std::min((group + 1) * kSeedsPerDefinition, end_seed); ++seed) {
-      RunSeed(seed, oracle, trace_level, hardware_faults, mutex, results);
+      loses_sites
+          ? RunSiteLossSeed(seed, oracle, trace_level, mutex, results)
+          : RunSeed(seed, oracle, trace_level, hardware_faults, divides_updates, mutex, results);
     }
   });
   return results;

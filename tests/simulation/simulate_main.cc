@@ -4,9 +4,11 @@
 #include <thread>
 
 #include "model/fingerprint.h"
+#include "simulation/copied_fenmark.h"
 #include "simulation/fixed_batch_table.h"
 #include "simulation/scale_table.h"
 #include "simulation/seed_runner.h"
+#include "simulation/site_loss_table.h"
 #include "simulation/world.h"
 #include "store/event_json.h"
 
@@ -19,10 +21,14 @@ int RunCommand(int argc, char** argv) {
   auto thread_count = static_cast<int>(std::thread::hardware_concurrency());
   int trace_count = 0;
   HardwareFaults hardware_faults = HardwareFaults::kSomeSeeds;
+  bool divides_updates = false;
+  bool segments_updates = false;
   std::vector<int> worker_counts;
   std::vector<int> fixed_batch_worker_counts;
+  std::vector<int> copy_counts;
   double task_factor = 1;
   int dial_delay_ms = 0;
+  std::string site_loss_config;
   CLI::App app("Runs farpipe's protocol under a seeded clock, network and disk, with faults.");
   app.footer(
       "Examples:\n  simulate --count 2000\n  simulate --seed 1234 --trace | less\n"
@@ -38,6 +44,18 @@ int RunCommand(int argc, char** argv) {
          "--faulty-machine", [&] { hardware_faults = HardwareFaults::kFaultyMachine; },
          "Give every seed a faulty machine with several workers, which return under new names")
       ->excludes("--faulty-worker");
+  app.add_flag_callback(
+         "--lost-sites", [&] { hardware_faults = HardwareFaults::kLostSites; },
+         "Lose, split and restore whole sites, whose stages the other sites must take over")
+      ->excludes("--faulty-worker", "--faulty-machine");
+  app.add_option("--site-loss-costs", site_loss_config,
+                 "Measure what faults of sites cost this job instead, for --count seeds")
+      ->check(CLI::IsMember({"fenmark", "fenmark-linkbound", "fenmark-1300m"}));
+  app.add_flag("--divided-updates", divides_updates,
+               "Divide every update among the replicas of a site")
+      ->excludes("--lost-sites");
+  app.add_flag("--segmented-updates", segments_updates,
+               "Exchange and apply every sum in several segments");
   app.add_flag("--trace", trace_count,
                "Print every event and the final status; twice adds every frame")
       ->excludes(count_option);
@@ -48,6 +66,11 @@ int RunCommand(int argc, char** argv) {
                  "Measure these numbers of workers with 64 microbatches instead, for --count seeds")
       ->check(CLI::Range(24, 10'000))
       ->excludes("--scale");
+  app.add_option("--copies", copy_counts,
+                 "Measure fenmark with these numbers of copies of each worker instead, for --count "
+                 "seeds")
+      ->check(CLI::Range(1, 400))
+      ->excludes("--scale", "--fixed-batch");
   app.add_option("--task-factor", task_factor,
                  "Multiplies the job durations of --scale or --fixed-batch")
       ->check(CLI::Range(0.1, 10.0));
@@ -72,8 +95,18 @@ int RunCommand(int argc, char** argv) {
                TabulateFixedBatch(shape, fixed_batch_worker_counts, seed_count, thread_count));
     return 0;
   }
-  const auto results = RunSeeds(first_seed, seed_count, thread_count,
-                                static_cast<TraceLevel>(std::min(trace_count, 2)), hardware_faults);
+  const auto trace_level = static_cast<TraceLevel>(std::min(trace_count, 2));
+  if (!copy_counts.empty()) {
+    fmt::print("{}", TabulateCopiedFenmark({.seed = first_seed, .trace_level = trace_level},
+                                           copy_counts, seed_count, thread_count));
+    return 0;
+  }
+  if (!site_loss_config.empty()) {
+    fmt::print("{}", TabulateSiteLoss(site_loss_config, first_seed, seed_count, thread_count));
+    return 0;
+  }
+  const auto results = RunSeeds(first_seed, seed_count, thread_count, trace_level, hardware_faults,
+                                divides_updates, segments_updates);
   for (const auto& [seed, failure] : results.failures) fmt::print("seed {}: {}\n", seed, failure);
   fmt::print("{} of {} seeds failed; {:.0f} simulated seconds, {} commits; events:",
              results.failures.size(), seed_count, ConvertToSeconds(results.simulated_time),

@@ -1,1 +1,1 @@
-farpipe_add_test(stage farpipe_trainer)
+farpipe_add_test(stage farpipe_trainer test_support)

@@ -84,9 +84,9 @@ TEST_F(GradientSumTest, RoundingIsUnbiasedAndWithinOneGridStep) {
   RoundedGradient gradient(*layout_, {1}, kMicrobatchCount);
   gradient.SetRows(0, 0, {values.data(), kRowCount, kColumnCount, /*stride=*/0});
   sum.Add(Microbatch(0), gradient, {}, 1, pool_);
-  const Buffer<float> rounded =
-      DecodeSums({EncodeGradientSum(*layout_, kIdentity, sum, false, pool_)})
-          .ConvertToFloats(pool_);
+  Buffer<float> rounded(layout_->GetValueCount());
+  DecodeSums({EncodeGradientSum(*layout_, kIdentity, sum, false, pool_)})
+      .ConvertToFloats(rounded.span(), pool_);
 
   constexpr double kGridStep = 1.0 / 128;
   for (size_t column = 0; column < kColumnCount; ++column) {
@@ -136,10 +136,13 @@ TEST_F(GradientSumTest, ATotalThatWasAddedWronglyIsRefusedAlthoughItsChecksumIsR
   std::memcpy(total.data(), &checksum, sizeof(checksum));
   const std::vector<SharedBytes> sums = {SharedBytes(total), EncodeMicrobatches({2})};
   EXPECT_ERROR(RefusalError, DecodeSums(sums).Encode(true, pool_), "has added them wrongly");
-  EXPECT_ERROR(RefusalError, DecodeSums(sums).ConvertToFloats(pool_), "has added them wrongly");
+  Buffer<float> floats(layout_->GetValueCount());
+  EXPECT_ERROR(RefusalError, DecodeSums(sums).ConvertToFloats(floats.span(), pool_),
+               "has added them wrongly");
   // A copy keeps the wrong sum's linear checksum, and a shard of it must not get a new one.
   const std::vector<SharedBytes> copy = {DecodeSums({sums.front()}).Encode(true, pool_)};
-  EXPECT_ERROR(RefusalError, DecodeSums(copy).ConvertToFloats(pool_), "has added them wrongly");
+  EXPECT_ERROR(RefusalError, DecodeSums(copy).ConvertToFloats(floats.span(), pool_),
+               "has added them wrongly");
   for (const uint8_t index : {0, 1}) {
     EXPECT_ERROR(RefusalError,
                  EncodedTotal(*layout_, kIdentity, copy, pool_, {index, 2}).Encode(true, pool_),

@@ -31,6 +31,7 @@ INSTANTIATE_TEST_SUITE_P(
     ::testing::Values(Overrides{}, Overrides{"training.update_delay=1"},
                       Overrides{"compression={ratio=1,rank=0,bits=0}", "optimizer.name=adamw",
                                 "optimizer.learning_rate=0.005", "optimizer.weight_decay=0.1"},
+                      Overrides{"compression.fold_bases=true", "training.update_delay=1"},
                       Overrides{"model.layers_per_stage=[2]", "training.microbatches=1"},
                       Overrides{"model.layers_per_stage=[0,2,0]", "compression.quantizer=rvq",
                                 "compression.bits=4"}));
@@ -127,8 +128,9 @@ TEST(StageEngineTest, RefusesDamagedMessagesAndStaleCodecs) {
   const std::vector<StatePtr> old_states = pipeline.states();
   pipeline.RunStep();
   const std::vector<StatePtr>& states = pipeline.states();
-  const CodecPtr codec = engines[1].DecodeCodec(Step(3), GetCodecBytes(states[0], Step(3)));
-  const CodecPtr stale = engines[1].DecodeCodec(Step(2), GetCodecBytes(old_states[0], Step(2)));
+  const CodecPtr codec = engines[1].DecodeCodec(Step(3), GetCodecBytes(states[0], Step(3)), pool);
+  const CodecPtr stale =
+      engines[1].DecodeCodec(Step(2), GetCodecBytes(old_states[0], Step(2)), pool);
   const ForwardResult first = engines[0].RunForward(states[0], Step(3), Microbatch(1), {}, pool);
   const auto run_second = [&](const StageInput& input, int microbatch) {
     return engines[1].RunForward(states[1], Step(3), Microbatch(microbatch), input, pool);

@@ -178,6 +178,40 @@ TEST_P(MigrationTest, AnotherRunIsRefusedWithTheDiskUnchanged) {
   EXPECT_TRUE(file_system_.GetImage() == image_);
 }
 
+// The directory had migrated before it learned of the last fork of `history_`.
+using MissedForkTest = MigrationTest;
+
+TEST_P(MissedForkTest, PinsTheStoredStepsBeforeItRecordsALegacyForkAndNoneForAnother) {
+  Migrate();
+  image_ = file_system_.GetImage();
+  std::set<StepId> stored_steps;
+  for (const CheckpointFile& file : GetReader().ListAllCheckpointFiles()) {
+    stored_steps.insert({file.run_index, file.step});
+  }
+  history_ = ReadRunHistory(kDirectory, file_system_);
+  ASSERT_TRUE(history_.back().is_legacy_fork);
+  history_.push_back(history_.at(1));
+  const auto keeps_stored_steps = [&] {
+    return std::ranges::includes(ListKeptSteps(RetentionFiles(GetReader()).ReadPins(), history_),
+                                 stored_steps);
+  };
+  ASSERT_FALSE(keeps_stored_steps());
+  for (const bool is_crash : {true, false}) {
+    for (int index = 0; MigrateWithFault(index, is_crash); ++index) {
+      Migrate();
+      file_system_.LosePower();
+      ASSERT_TRUE(keeps_stored_steps()) << "operation " << index << ", is_crash " << is_crash;
+    }
+  }
+  file_system_.RestoreImage(image_);
+  history_.back().is_legacy_fork = false;
+  Migrate();
+  EXPECT_EQ(RetentionFiles(GetReader()).ReadPins(), expected_pins_);
+}
+
+INSTANTIATE_TEST_SUITE_P(Releases, MissedForkTest,
+                         testing::Values("layouts/workers-0.3.1/launch/workers/a"));
+
 INSTANTIATE_TEST_SUITE_P(Releases, MigrationTest,
                          testing::Values("train-adamw-rvq-0.1.0/output/state",
                                          "forks/train-0.2.0/output/state",

@@ -68,6 +68,17 @@ TEST(RetentionPolicyTest, DerivesTheCommitIntervalFromTheLargestState) {
   EXPECT_GE(derive_interval("1300m.toml"), 20);
 }
 
+TEST(RetentionPolicyTest, ShortensTheCommitIntervalForStepsWithMoreWork) {
+  const auto derive_interval = [](int microbatch_count) {
+    const Config config = LoadConfig(FARPIPE_CONFIG_DIRECTORY "/fenmark-1300m.toml",
+                                     {fmt::format("training.microbatches={}", microbatch_count)});
+    return CreateRetentionPolicy(config.runtime, config.definition).commit_every;
+  };
+  EXPECT_EQ(derive_interval(1), 25);
+  EXPECT_EQ(derive_interval(64), 10);
+  EXPECT_EQ(derive_interval(1024), 1);
+}
+
 // Returns the pins after a run under `previous` has reached step 950, and resumed under `policy`.
 std::vector<int64_t> ListPinsAfterChange(const RetentionPolicy& previous,
                                          const RetentionPolicy& policy, bool is_recorded = true) {

@@ -11,8 +11,10 @@ Checkpoint CreateSampleCheckpoint(Stage stage, Step step, size_t payload_bytes) 
   SeededRandom random({static_cast<uint64_t>(stage.value()), static_cast<uint64_t>(step.value())});
   Bytes bytes(kStateHeaderBytes + payload_bytes);
   std::generate(bytes.begin() + kStateHeaderBytes, bytes.end(), [&] { return random.DrawBits(); });
-  StateInfo info{
-      .run_id = kSampleRunId, .stage = stage, .step = step, .metrics = {{"gradient_norm", 0.5}}};
+  StateInfo info{.run_id = kSampleRunId,
+                 .stage = stage,
+                 .step = step,
+                 .metrics = StateMetrics({{"gradient_norm", 0.5}})};
   if (step > Step(0) && step <= Step(10)) {
     info.parent_digest = CreateSampleCheckpoint(stage, step - 1).entry.info.digest;
   }

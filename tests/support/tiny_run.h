@@ -66,7 +66,7 @@ inline std::vector<std::shared_ptr<Activations>> RunPasses(const std::vector<Sta
   StageInput input;
   for (size_t stage = 0; stage < engines.size(); ++stage) {
     if (stage > 0) {
-      input.codec = engines[stage].DecodeCodec(step, GetCodecBytes(states[stage - 1], step));
+      input.codec = engines[stage].DecodeCodec(step, GetCodecBytes(states[stage - 1], step), pool);
     }
     const ForwardResult result =
         engines[stage].RunForward(states[stage], step, microbatch, input, pool);

@@ -44,6 +44,76 @@ TEST_P(SocketBufferTest, BothSidesSendAtOnceAndFramesArriveInOrder) {
 }
 INSTANTIATE_TEST_SUITE_P(Sizes, SocketBufferTest, testing::Values(0, 1, 4096));
 
+class NetworkThreadsTest : public TransportTest {
+ protected:
+  TestPeer& AddThreadedPeer(const std::string& name) {
+    TransportOptions options = CreateOptions(name);
+    options.network_thread_count = 2;
+    options.peer_timeout = std::chrono::seconds(20);
+    return AddPeer(options);
+  }
+};
+
+TEST_F(NetworkThreadsTest, ThreePeersExchangeFramesInOrder) {
+  const std::array<TestPeer*, 3> peers{&AddThreadedPeer("0"), &AddThreadedPeer("1"),
+                                       &AddThreadedPeer("2")};
+  for (size_t index = 0; index < peers.size(); ++index)
+    ConnectPeers(*peers[index], *peers[(index + 1) % 3]);
+  constexpr int kFrameCount = 100;
+  for (int count = 0; count < kFrameCount; ++count) {
+    for (int source = 0; source < 3; ++source) {
+      for (const WorkerName& target : peers[source]->open_peers) {
+        peers[source]->transport.Send(
+            target, Priority::kData,
+            CreateFrame(source * kFrameCount + count, kMaxFramePayloadBytes - count));
+      }
+    }
+  }
+  for (TestPeer* peer : peers) {
+    ASSERT_TRUE(RunUntil([&] { return peer->frames.size() == size_t{2} * kFrameCount; }))
+        << peer->last_reason;
+    std::map<int, int> counts;
+    for (const Frame& frame : peer->frames) {
+      const int identifier = GetIdentifier(frame);
+      const int count = counts[identifier / kFrameCount]++;
+      EXPECT_EQ(identifier % kFrameCount, count);
+      EXPECT_TRUE(AsText(frame.payload.span()) ==
+                  std::string(kMaxFramePayloadBytes - count, identifier));
+    }
+  }
+}
+
+TEST_F(NetworkThreadsTest, ABlockedSenderLearnsOnItsEventLoopThatItCanWrite) {
+  TestPeer& sender = AddThreadedPeer("a");
+  TestPeer& receiver = AddThreadedPeer("b");
+  ConnectPeers(sender, receiver);
+  constexpr int kFrameCount = 500;
+  int sent_count = 0;
+  sender.writable_handler = [&] {
+    EXPECT_TRUE(sender.io_context.get_executor().running_in_this_thread());
+    while (sent_count < kFrameCount && sender.transport.IsWritable("b")) {
+      sender.transport.Send("b", Priority::kBackground, CreateFrame(sent_count++, 30000));
+    }
+  };
+  asio::post(sender.io_context, sender.writable_handler);
+  EXPECT_TRUE(RunUntil([&] { return receiver.frames.size() == kFrameCount; }));
+}
+
+TEST_F(NetworkThreadsTest, ASessionEndsDuringATransfer) {
+  TestPeer& sender = AddThreadedPeer("a");
+  for (const bool kills_receiver : {false, true}) {
+    TestPeer& receiver = AddThreadedPeer(kills_receiver ? "b" : "c");
+    ConnectPeers(sender, receiver);
+    const WorkerName name = *sender.open_peers.begin();
+    for (int identifier = 0; identifier < 200; ++identifier) {
+      sender.transport.Send(name, Priority::kData, CreateFrame(identifier, kMaxFramePayloadBytes));
+    }
+    ASSERT_TRUE(RunUntil([&] { return !receiver.frames.empty(); }));
+    kills_receiver ? KillPeer(receiver) : receiver.transport.Disconnect("a");
+    EXPECT_TRUE(RunUntil([&] { return sender.open_peers.empty(); }));
+  }
+}
+
 TEST_F(TransportTest, HigherPrioritiesOvertakeQueuedFrames) {
   TestPeer& sender = AddPeer("a");
   TestPeer& receiver = AddPeer("b");

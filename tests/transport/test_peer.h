@@ -41,6 +41,9 @@ class TestPeer : public TransportListener {
     EXPECT_TRUE(open_peers.contains(peer));
     frames.push_back(frame);
   }
+  void OnWritable() override {
+    if (writable_handler) writable_handler();
+  }
   void OnConnectFailed(const std::string& /*address*/, ConnectFailure failure,
                        const std::string& reason) override {
     failures.push_back(failure);
@@ -58,6 +61,7 @@ class TestPeer : public TransportListener {
   Transport transport;
   bool is_paused = false;  // Like SIGSTOP: the event loop does not run, but the kernel does.
   QueryHandler query_handler;
+  std::function<void()> writable_handler;
   std::set<WorkerName> open_peers;
   std::vector<std::string> events;
   std::vector<Frame> frames;

@@ -16,6 +16,16 @@ TEST(CommitTimerTest, CatchingUpShortlyBeforeACommitDoesNotSetTheInterval) {
   EXPECT_TRUE(timer.IsOverdue(64 + 186, /*has_error=*/false));
 }
 
+TEST(CommitTimerTest, EstimatesTheStepTimeFromTheSecondUncommittedStep) {
+  CommitTimer timer(/*tokens_per_commit=*/1);
+  timer.AddUncommittedStep(1, 100);
+  EXPECT_EQ(timer.EstimateStepSeconds(), std::nullopt);
+  timer.AddUncommittedStep(2, 170);
+  EXPECT_EQ(timer.EstimateStepSeconds(), 70);
+  timer.AddUncommittedStep(7, 171);
+  EXPECT_EQ(timer.EstimateStepSeconds(), std::nullopt);
+}
+
 TEST(CommitTimerTest, AStoredIntervalGrowsWithTheTokensPerCommit) {
   CommitTimer timer(/*tokens_per_commit=*/20);
   timer.RestoreTiming({.step = 5, .interval_seconds = 30, .tokens_per_commit = 10}, -1000);

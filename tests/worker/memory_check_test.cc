@@ -2,53 +2,67 @@
 
 #include <gmock/gmock.h>
 
-#include "support/minimal_run.h"
+#include "config/config.h"
 
 namespace farpipe {
 namespace {
 
 using testing::AllOf;
 using testing::HasSubstr;
+using testing::ThrowsMessage;
 
-TEST(MemoryCheckTest, RefusesBelowTheMinimumAndWarnsBelowTheBound) {
-  const WorkerMemory memory{.min_bytes = size_t{100} << 20, .max_bytes = size_t{300} << 20};
-  EXPECT_THAT([&] { CheckWorkerMemory(memory, Stage(2), memory.min_bytes - 1); },
-              testing::ThrowsMessage<Error>(
-                  AllOf(HasSubstr("stage 2 needs at least 100 MiB"), HasSubstr("only 99 MiB"))));
-  EXPECT_THAT(CheckWorkerMemory(memory, Stage(2), memory.min_bytes),
-              testing::Optional(AllOf(HasSubstr("up to 300 MiB"), HasSubstr("only 100 MiB"))));
-  EXPECT_EQ(CheckWorkerMemory(memory, Stage(2), memory.max_bytes), std::nullopt);
+constexpr size_t kGib = size_t{1} << 30;
+constexpr int kThreadCount = 8;
+
+std::shared_ptr<const RunDefinition> CreateLargeDefinition(int microbatch_count = 64) {
+  Config config = ReadOverrides(
+      {"model.vocab_size=32000", "model.hidden_size=2048", "model.intermediate_size=5632",
+       "model.num_attention_heads=16", "model.layers_per_stage=[3,3,3,3,3,3,3,3]",
+       "training.sequence_length=2048", fmt::format("training.microbatches={}", microbatch_count)});
+  ResolveDefinition(config, /*stored=*/nullptr);
+  return std::make_shared<RunDefinition>(config.definition);
 }
 
-TEST(MemoryCheckTest, OnlyTheBoundFollowsTheActivationBudgetAndTheThreads) {
-  const RunInputs inputs = CreateMinimalRun(2, "", {});
-  const StageEngine engine(inputs.definition, inputs.run_id, Stage(1), nullptr);
-  const WorkerMemory small = EstimateWorkerMemory(engine, {.activation_memory_mib = 1}, 1);
-  const WorkerMemory large = EstimateWorkerMemory(engine, {.activation_memory_mib = 101}, 1);
-  EXPECT_GT(small.min_bytes, 2 * engine.GetStateSizeBytes());
-  EXPECT_EQ(large.min_bytes, small.min_bytes);
-  EXPECT_NEAR(large.max_bytes - small.max_bytes, 100 << 20, engine.GetActivationSizeBytes());
-  EXPECT_GT(EstimateWorkerMemory(engine, {.activation_memory_mib = 101}, 4).max_bytes,
-            large.max_bytes);
+NodeOptions ComputeLimits(const MemoryOffer& offer, Stage stage, int microbatch_count = 64) {
+  NodeOptions options{.stage = stage, .definition = CreateLargeDefinition(microbatch_count)};
+  SetMemoryLimits(offer, ListMemorySizes(options.definition, kThreadCount), options);
+  return options;
 }
 
-TEST(MemoryCheckTest, TheBoundCoversTheMessagesOfAStep) {
-  const RunInputs inputs = CreateMinimalRun(3, "", {"training.microbatches=16384"});
-  const StageEngine engine(inputs.definition, inputs.run_id, Stage(1), nullptr);
-  const size_t message_bytes = sizeof(uint16_t) * inputs.definition->GetTokensPerMicrobatch() *
-                               inputs.definition->model.hidden_size;
-  EXPECT_GT(EstimateWorkerMemory(engine, {}, 1).replica_bytes, message_bytes * 4 * 16384);
+// The kernel of a machine with 16 GiB reports about 15.5.
+TEST(MemoryCheckTest, EveryLargeStageFitsIn16GibAndTwoFitIn32) {
+  for (const Stage stage : {Stage(0), Stage(3), Stage(7)}) {
+    EXPECT_EQ(ComputeLimits({kGib * 31 / 2}, stage).max_stage_count, 1);
+    EXPECT_GE(ComputeLimits({kGib * 31}, stage).max_stage_count, 2);
+  }
 }
 
-TEST(MemoryCheckTest, TheMemoryOptionLimitsActivationsOrWarns) {
-  const WorkerMemory memory{.replica_bytes = size_t{200} << 20,
-                            .min_activation_bytes = size_t{1280} << 20};
-  NodeOptions options;
-  SetMemoryLimits({&memory, 1}, size_t{800} << 20, options);
-  EXPECT_LE(options.replica_bytes + options.min_activation_bytes, size_t{800} << 20);
-  EXPECT_EQ(CheckMemoryOption(memory, Stage(0), {}, 800), std::nullopt);
-  EXPECT_THAT(CheckMemoryOption(memory, Stage(0), {}, 100),
-              testing::Optional(HasSubstr("--memory-mib 100")));
+TEST(MemoryCheckTest, TheLimitIsWithinTheOptionAndTheControlGroup) {
+  EXPECT_EQ(ComputeLimits({64 * kGib, 16 << 10}, Stage(3)).memory_bytes, 16 * kGib);
+  EXPECT_EQ(ComputeLimits({16 * kGib, 64 << 10}, Stage(3)).memory_bytes, 15 * kGib);
+  EXPECT_EQ(ComputeLimits({16 * kGib}, Stage(3)).memory_bytes, 15 * kGib);
+}
+
+TEST(MemoryCheckTest, RefusesALimitThatItCannotHoldAndNamesOneThatItCan) {
+  const NodeOptions share = ComputeLimits({64 * kGib, 1, /*is_share=*/true}, Stage(2));
+  const size_t min_mib = (share.memory_bytes >> 20) + 1;
+  EXPECT_THAT(
+      [&] {
+        ComputeLimits({64 * kGib, min_mib - 2}, Stage(2));
+      },
+      ThrowsMessage<Error>(AllOf(HasSubstr(fmt::format("stage 2 needs at least {} MiB", min_mib)),
+                                 HasSubstr(fmt::format("--memory-mib is {}", min_mib - 2)))));
+  EXPECT_EQ(ComputeLimits({64 * kGib, min_mib}, Stage(2)).max_stage_count, 1);
+  EXPECT_THAT(
+      [] { ComputeLimits({4 * kGib}, Stage(2)); },
+      ThrowsMessage<Error>(AllOf(HasSubstr("stage 2 needs at least"), HasSubstr("only 4096 MiB"))));
+}
+
+TEST(MemoryCheckTest, FurtherMicrobatchesNeedNoFurtherMemory) {
+  const NodeOptions options = ComputeLimits({16 * kGib}, Stage(3), 16384);
+  EXPECT_NEAR(options.max_message_bytes, ComputeLimits({16 * kGib}, Stage(3)).max_message_bytes,
+              16 << 20);
+  EXPECT_LT(options.max_message_bytes, 4 * kGib);
 }
 
 }  // namespace

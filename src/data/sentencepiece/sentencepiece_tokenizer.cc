@@ -40,6 +40,7 @@ class SentencePieceTokenizer : public Tokenizer {
         spellings_[id] = SpellText(piece.text);
       }
     }
+    adds_dummy_prefix_ = model.adds_dummy_prefix;
     if (!model.IsLossless()) return;
     for (const char byte : kSpaceSymbol) {
       space_symbol_tokens_.push_back(
@@ -88,6 +89,9 @@ class SentencePieceTokenizer : public Tokenizer {
     while (true) {
       const size_t end =
           space_symbol_tokens_.empty() ? std::string_view::npos : input.text.find(kSpaceSymbol);
+      // The library adds no dummy prefix to an empty text.
+      if (end == 0 && input.starts_document && adds_dummy_prefix_)
+        AppendSegment({" ", false}, tokens);
       AppendWords({input.text.substr(0, end), input.starts_document}, cache, tokens);
       if (end == std::string_view::npos) return;
       tokens.insert(tokens.end(), space_symbol_tokens_.begin(), space_symbol_tokens_.end());
@@ -128,6 +132,7 @@ class SentencePieceTokenizer : public Tokenizer {
   TokenizerFile file_;
   sentencepiece::SentencePieceProcessor processor_;
   ptrdiff_t context_token_count_ = 0;
+  bool adds_dummy_prefix_ = false;
   std::vector<int32_t> space_symbol_tokens_;  // empty unless the model is lossless
   // The library always matches user-defined symbols, so the special ones are spelled afterwards.
   std::map<int32_t, std::vector<int32_t>> spellings_;
@@ -186,7 +191,8 @@ std::unique_ptr<Tokenizer> LoadModel(const TokenizerFile& file,
   return std::make_unique<SentencePieceTokenizer>(file, special_tokens);
 }
 
-std::unique_ptr<Tokenizer> TrainModel(const std::vector<std::string>& samples, int vocab_size) {
+std::unique_ptr<Tokenizer> TrainModel(const std::vector<std::string>& samples, int vocab_size,
+                                      bool adds_leading_space) {
   constexpr int kMinVocabSize = kReservedTokenCount + 4;
   if (vocab_size < kMinVocabSize) {
     throw Error("vocabulary size {} is below the minimum of {}: every byte has a token", vocab_size,
@@ -199,7 +205,7 @@ std::unique_ptr<Tokenizer> TrainModel(const std::vector<std::string>& samples, i
       {"character_coverage", "1"},
       {"byte_fallback", "true"},
       {"normalization_rule_name", "identity"},
-      {"add_dummy_prefix", "false"},
+      {"add_dummy_prefix", adds_leading_space ? "true" : "false"},
       {"remove_extra_whitespaces", "false"},
       {"allow_whitespace_only_pieces", "true"},
       {"split_digits", "true"},

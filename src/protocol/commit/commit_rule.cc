@@ -104,12 +104,23 @@ bool MatchesReceipts(const CommitRecord& record, const CommitRecord* parent,
               : !loss_sum && !record.validation_loss);
 }
 
+std::optional<MissingEvidence> FindMissingCopy(const StageEvidence& evidence,
+                                               const WorkerSites& holders,
+                                               Step last_committed_step) {
+  if (!HasSecondCopy(evidence, holders)) return MissingEvidence::kSecondCopy;
+  if (!HasSecondSite(evidence, holders, last_committed_step)) return MissingEvidence::kSecondSite;
+  return std::nullopt;
+}
+
 ReceiptDecision DecideReceipt(const StageEvidence& evidence, const StepRequirements& requirements) {
   if (evidence.is_second_site_overdue) return MissingEvidence::kSecondSiteReplica;
   const StepEvidence* step = FindOrNull(evidence.steps, requirements.step);
   if (step == nullptr || step->states.empty()) return MissingEvidence::kState;
   const std::optional<Dispute> dispute = FindFirstDispute(evidence);
   if (dispute && dispute->step <= requirements.step) return MissingEvidence::kAgreement;
+  if (evidence.recorded_dispute_step && *evidence.recorded_dispute_step <= requirements.step) {
+    return MissingEvidence::kAgreement;
+  }
   const StateEvidence& state = step->states.begin()->second;
   if (state.authors.empty()) return MissingEvidence::kState;
 
@@ -125,9 +136,9 @@ ReceiptDecision DecideReceipt(const StageEvidence& evidence, const StepRequireme
                        .feedback_digest = inputs.feedback_digest,
                        .parent_feedback_digest = inputs.parent_feedback_digest};
   if (requirements.needs_checkpoint) {
-    if (!HasSecondCopy(evidence, state.disk_holders)) return MissingEvidence::kSecondCopy;
-    if (!HasSecondSite(evidence, state.disk_holders, requirements.last_committed_step)) {
-      return MissingEvidence::kSecondSite;
+    if (const auto missing =
+            FindMissingCopy(evidence, state.disk_holders, requirements.last_committed_step)) {
+      return *missing;
     }
     receipt.is_durable = true;
   }

@@ -44,6 +44,11 @@ using ReceiptDecision = std::variant<MissingEvidence, StageReceipt>;
 // Returns the stage's part of the commit of `requirements.step`.
 ReceiptDecision DecideReceipt(const StageEvidence& evidence, const StepRequirements& requirements);
 
+// Returns what keeps a state on the disks of `holders` from being committed, or nothing.
+std::optional<MissingEvidence> FindMissingCopy(const StageEvidence& evidence,
+                                               const WorkerSites& holders,
+                                               Step last_committed_step);
+
 // Completes "the stage is waiting for".
 std::string_view DescribeMissingEvidence(MissingEvidence missing);
 

@@ -51,6 +51,7 @@ struct StageEvidence {
   std::set<WorkerName> suspects;             // Those whose Suspicion applies to the stage.
   std::map<MachineId, WorkerName> suspect_machines;  // Where `suspects` ran in their disputes.
   bool is_second_site_overdue = false;               // See SecondSiteLag.
+  std::optional<Step> recorded_dispute_step;         // See InvalidationLog::FindDisputedStep.
 
   bool AreOnOneMachine(const WorkerName& left, const WorkerName& right) const {
     const auto left_entry = machines.find(left);

@@ -10,6 +10,17 @@ constexpr int kMaxDoublingCount = 3;
 // Bounds the lost work if a faulty worker is restarted with an empty directory again and again.
 constexpr int kMaxReadmissionCount = 2;
 
+// Keeps the latest epoch of each stage, and the earliest step of that epoch.
+void MergeDisputeMarks(const std::map<Stage, DisputeMark>& source,
+                       std::map<Stage, DisputeMark>& target) {
+  for (const auto& [stage, mark] : source) {
+    DisputeMark& known = target.try_emplace(stage, mark).first->second;
+    if (std::pair(mark.invalidation_count, known.step) >
+        std::pair(known.invalidation_count, mark.step))
+      known = mark;
+  }
+}
+
 }  // namespace
 
 std::set<MachineId> ListMachineKeys(const WorkerName& worker, const Suspicion& suspicion) {
@@ -50,8 +61,10 @@ void InvalidationLog::ReadmitWorker(const WorkerName& worker) {
 void InvalidationLog::MergeSuspicions(const Suspicions& suspicions) {
   for (const auto& [worker, suspicion] : suspicions) {
     Suspicion& known = suspicions_[worker];
-    if (suspicion.version < known.version || suspicion == known) continue;
-    Suspicion merged = suspicion;
+    if (suspicion == known) continue;
+    Suspicion merged = suspicion.version < known.version ? known : suspicion;
+    MergeDisputeMarks(known.last_disputes, merged.last_disputes);
+    MergeDisputeMarks(suspicion.last_disputes, merged.last_disputes);
     if (suspicion.version == known.version) {
       merged.step = std::max(suspicion.step, known.step);
       merged.opponents.insert(known.opponents.begin(), known.opponents.end());
@@ -79,6 +92,7 @@ void InvalidationLog::AddSuspects(const std::set<WorkerName>& workers, Stage sta
       suspicion.machine_ids.insert(*machine);
     }
     suspicion.stages.insert(stage);
+    suspicion.last_disputes[stage] = {static_cast<uint32_t>(invalidations_.size()), step};
     MergeSuspicions({{worker, suspicion}});
   }
 }
@@ -116,6 +130,17 @@ std::map<WorkerName, Step> InvalidationLog::ListSuspects(Stage stage,
     }
   }
   return suspects;
+}
+
+std::optional<Step> InvalidationLog::FindDisputedStep(Stage stage) const {
+  std::optional<Step> step;
+  for (const auto& [worker, suspicion] : suspicions_) {
+    const DisputeMark* mark = FindOrNull(suspicion.last_disputes, stage);
+    if (mark != nullptr && mark->invalidation_count == invalidations_.size()) {
+      step = std::min(step.value_or(mark->step), mark->step);
+    }
+  }
+  return step;
 }
 
 void InvalidationLog::ClearSuspect(const WorkerName& worker, Stage stage) {

@@ -50,6 +50,8 @@ class InvalidationLog {
   // With Suspicion::step. An exclusion explains the disputes of the excluded worker and of its
   // opponents. It shows neither that they are healthy, nor that its machine's other workers are.
   std::map<WorkerName, Step> ListSuspects(Stage stage, bool includes_explained = false) const;
+  // Returns the earliest step of `stage` whose dispute has made a suspect in this epoch.
+  std::optional<Step> FindDisputedStep(Stage stage) const;
 
  private:
   // Returns `invalidation` with the first index that is not in the log.

@@ -5,6 +5,8 @@
 
 #include "base/serialize.h"
 #include "codec/errors.h"
+#include "kernels/thread_pool.h"
+#include "stage/shared_buffer.h"
 
 namespace farpipe {
 namespace {
@@ -35,16 +37,19 @@ void AddProvenance(const SumProvenance& term, SumProvenance& total) {
   total.gradients_digest = total.gradients_digest + term.gradients_digest;
 }
 
-SharedBytes AppendProvenance(const SharedBytes& sum, const SumProvenance& provenance) {
+SharedBytes AppendProvenance(const SharedBytes& sum, const SumProvenance& provenance,
+                             ThreadPool& pool) {
+  constexpr size_t kRangeBytes = 1 << 20;
   const Bytes encoded = Serialize(provenance);
   const size_t total_size_bytes = sizeof(ProvenanceChecksum) + encoded.size() + sum.size();
   const ProvenanceChecksum checksum = ComputeChecksum(encoded, total_size_bytes);
-  Bytes bytes;
-  bytes.reserve(total_size_bytes);
-  for (const ByteSpan part : {AsBytes(std::span(&checksum, 1)), ByteSpan(encoded), sum.span()}) {
-    bytes.insert(bytes.end(), part.begin(), part.end());
-  }
-  return SharedBytes(std::move(bytes));
+  Buffer<uint8_t> bytes(total_size_bytes);
+  std::memcpy(bytes.data(), &checksum, sizeof(checksum));
+  uint8_t* const output = std::ranges::copy(encoded, &bytes[sizeof(checksum)]).out;
+  pool.ParallelForRanges(sum.size(), kRangeBytes, [&](size_t begin, size_t end) {
+    std::ranges::copy(sum.span().subspan(begin, end - begin), output + begin);
+  });
+  return ShareBuffer(std::move(bytes));
 }
 
 SumWithProvenance SplitProvenance(const SharedBytes& bytes) {

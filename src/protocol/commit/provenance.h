@@ -18,7 +18,8 @@ Digest ComputeSampleDigest(Microbatch sample, const TaskResult& result);
 bool HaveEqualSampleInputs(Digest left, Digest right);
 void AddProvenance(const SumProvenance& term, SumProvenance& total);
 
-SharedBytes AppendProvenance(const SharedBytes& sum, const SumProvenance& provenance);
+SharedBytes AppendProvenance(const SharedBytes& sum, const SumProvenance& provenance,
+                             ThreadPool& pool);
 // The inverse, without a copy. Throws ChecksumError if the provenance is truncated or damaged.
 SumWithProvenance SplitProvenance(const SharedBytes& bytes);
 

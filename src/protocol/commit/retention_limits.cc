@@ -39,8 +39,14 @@ RetentionLimits ComputeRetentionLimits(const RetentionPolicy& policy, const Stag
 // A checkpoint expires only after a later commit is durable here, and every stage holds that state.
 bool IsRetainedByWorker(const RetentionPolicy& policy, const RetentionLimits& limits, Step log_end,
                         Step step) {
+  const TakeoverSteps& takeover = limits.takeover;
+  // No checkpoint step lies between `step` and that of the standbys.
+  const bool is_kept_for_standbys =
+      takeover.standby_step > Step(0) &&
+      policy.CountCommitsUntilExpiry(step, takeover.standby_step) >= policy.keep_last;
   return policy.IsRetained(step, std::min(log_end, limits.common_step)) ||
-         step == limits.mirrored_step || step == limits.mirroring_step;
+         step == limits.mirrored_step || step == limits.mirroring_step || is_kept_for_standbys ||
+         step == takeover.mirrored_step || step == takeover.mirroring_step;
 }
 
 }  // namespace farpipe

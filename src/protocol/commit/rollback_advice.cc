@@ -23,6 +23,13 @@ std::optional<Step> FindFirstUnauditedStep(const RunHistory& history, const Unau
   return first_step;
 }
 
+bool HasUnrecordedSteps(const RunHistory& history, const UnauditedSteps& steps) {
+  const auto* steps_by_run = FindOrNull(steps, kUnrecordedMachines);
+  return steps_by_run != nullptr && std::ranges::any_of(*steps_by_run, [&](const auto& entry) {
+           return IsInLine(history, entry.first, entry.second);
+         });
+}
+
 // A suspect that exits before the third result is never excluded, although audits confirm its
 // opponents. An excluded opponent is never cleared.
 bool HasOnlyClearedOpponents(const Suspicions& suspicions, const Suspicion& suspicion) {
@@ -52,18 +59,30 @@ std::map<WorkerName, std::string> DescribeRollbacks(const Context& context,
                                                     const InvalidationLog& invalidations,
                                                     const Ledger& ledger) {
   std::map<WorkerName, std::string> descriptions;
+  const RunHistory& history = context.options.history;
+  const UnauditedSteps& steps = ledger.unaudited_steps().steps();
+  const bool has_unrecorded_steps = HasUnrecordedSteps(history, steps);
   for (const auto& [worker, suspicion] : invalidations.suspicions()) {
     const bool is_excluded = suspicion.version == kExcludedVersion;
     if (!is_excluded && !HasOnlyClearedOpponents(invalidations.suspicions(), suspicion)) continue;
-    if (const std::optional<Step> first_step = FindFirstUnauditedStep(
-            context.options.history, ledger.unaudited_steps().steps(), worker, suspicion)) {
-      descriptions[worker] = fmt::format(
-          "{}, and commits from step {} on include steps that its machine computed without an "
+    const std::optional<Step> first_step =
+        FindFirstUnauditedStep(history, steps, worker, suspicion);
+    if (!first_step && !has_unrecorded_steps) continue;
+    std::string& description = descriptions[worker];
+    description =
+        is_excluded ? "its results were wrong"
+                    : "its results differed from those of workers that have since passed an audit";
+    if (first_step) {
+      description += fmt::format(
+          ", and commits from step {} on include steps that its machine computed without an "
           "audit; {}",
-          is_excluded
-              ? "its results were wrong"
-              : "its results differed from those of workers that have since passed an audit",
           *first_step, DescribeRollback(context, *first_step, ledger.GetCommittedStep()));
+    }
+    if (has_unrecorded_steps) {
+      description +=
+          "; the steps that a release before 0.4.0 committed have no record of missing audits, so "
+          "if its machine was a stage's only replica under that release, roll back to a step "
+          "before that time";
     }
   }
   return descriptions;

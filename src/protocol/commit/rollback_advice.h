@@ -8,8 +8,10 @@
 
 namespace farpipe {
 
-// Returns a sentence for each name that was excluded on a machine whose unaudited steps are in the
-// current lineage. It names the first of them, and the command that rolls them back.
+// Returns a sentence for each excluded worker, and for each suspect whose opponents have passed an
+// audit, if the current lineage has unaudited steps of its machine. It names the first of them, and
+// the command that rolls them back. If the lineage has steps of a release that did not record them,
+// each such worker gets a sentence, which says so.
 std::map<WorkerName, std::string> DescribeRollbacks(const Context& context,
                                                     const InvalidationLog& invalidations,
                                                     const Ledger& ledger);

@@ -12,6 +12,12 @@ constexpr int kAuditedStateCount = kMaxUnauditedLeadSteps + 2 * kMaxUncommittedS
 // How long a failed update waits for the coordinator to give the stage to further machines.
 constexpr Duration kAuditorHostingTimeout = seconds(60);
 
+// From a repeated step on, this many updates are not divided.
+constexpr int kWholeUpdateStepCount = 4;
+// How long a stage's only machine waits, after a takeover, for the coordinator to add a second
+// machine.
+constexpr Duration kSecondGuestTimeout = seconds(10);
+
 // Keeps only what outvotes another state: two authors, on two machines if possible.
 StateEvidence ReduceToTwoAuthors(const StageEvidence& evidence, const StateEvidence& state) {
   const auto first = state.authors.begin();
@@ -19,7 +25,7 @@ StateEvidence ReduceToTwoAuthors(const StageEvidence& evidence, const StateEvide
     return !evidence.AreOnOneMachine(author.first, first->first);
   });
   StateEvidence reduced{state.info, {*first, *second}};
-  reduced.info.metrics.clear();
+  reduced.info.metrics = {};
   for (auto& [worker, inputs] : reduced.authors) inputs.total.samples = std::vector<Microbatch>();
   return reduced;
 }
@@ -27,17 +33,6 @@ StateEvidence ReduceToTwoAuthors(const StageEvidence& evidence, const StateEvide
 bool CanBecomeAuditor(const WorkerInfo& worker, Stage stage) {
   return worker.ready && !worker.has_slow_network && !worker.job_failure &&
          CanAddStage(worker, worker.hosted_stages.size(), stage);
-}
-
-size_t CountMachines(const WorkerList& workers) {
-  size_t machine_count = 0;
-  for (auto worker = workers.begin(); worker != workers.end(); ++worker) {
-    const auto shares_machine = [&](const WorkerInfo* other) {
-      return AreOnOneMachine(*other, **worker);
-    };
-    if (std::none_of(workers.begin(), worker, shares_machine)) ++machine_count;
-  }
-  return machine_count;
 }
 
 }  // namespace
@@ -74,10 +69,11 @@ void StageCommitter::CollectStates() {
         state.disk_holders[worker.name] = worker.site;
       }
     }
-    for (const auto& [info, inputs] : inventory.states) {
-      if (info.stage != stage_) continue;
-      StateEvidence& state = get_state(info);
-      if (inputs) state.authors[worker.name] = *inputs;
+    for (const HeldState& held : inventory.states) {
+      if (held.info.stage != stage_) continue;
+      StateEvidence& state = get_state(held.info);
+      if (!held.inputs) continue;
+      (held.own_result ? get_state(*held.own_result) : state).authors[worker.name] = *held.inputs;
     }
   });
   for (const auto& [step, state] : audited_states_) {
@@ -93,11 +89,18 @@ void StageCommitter::CollectReplicas() {
     const Inventory* inventory = inboxes_.inventories.Find(worker->name);
     replica.has_report = false;
     if (inventory != nullptr && inventory->stage == stage_ && inventory->epoch == context_.epoch) {
-      // A worker that leads again still has the reports from its earlier term.
-      replica.has_report = inventory->agreed_step >= ledger_.GetCommittedStep() - 1;
       replica.highest_held_step = inventory->highest_held_step;
       replica.state_step = inventory->GetUsableStep(base_step_);
-      replica.solo_agreed_step = inventory->solo_agreed_step;
+      // A report may be late, or from an earlier term of this leader. One from just before the last
+      // commit shows a lag only if the replica lacked a step that it knew to be agreed.
+      const bool was_behind =
+          std::max(replica.state_step, replica.highest_held_step) < inventory->agreed_step;
+      replica.has_report =
+          inventory->agreed_step >= ledger_.GetCommittedStep() - (was_behind ? 1 : 0);
+      // Neither a withdrawal nor a takeover without a majority earns unaudited steps.
+      if (!has_lagging_worker_ && !context_.lacks_majority) {
+        replica.solo_agreed_step = inventory->solo_agreed_step;
+      }
     }
     const Progress* progress = inboxes_.progress.Find(worker->name);
     if (progress == nullptr || progress->stage != stage_ || progress->epoch != context_.epoch)
@@ -128,20 +131,39 @@ void StageCommitter::CollectEvidence(Step base_step) {
   }
   if (std::exchange(membership_version_, membership_.GetVersion()) != membership_.GetVersion()) {
     evidence_.working_disks.clear();
+    delaying_workers_.clear();
+    has_lagging_worker_ = false;
     for (const WorkerInfo* worker : membership_.ListReachable()) {
       if (worker->disk_error.empty()) evidence_.working_disks[worker->name] = worker->site;
       if (worker->machine_id != kUnsharedMachine) {
         evidence_.machines[worker->name] = worker->machine_id;
       }
+      if ((worker->DelaysCommits() || worker->is_reserve) && worker->has_home_stage &&
+          worker->stage == stage_ && worker->ready && !worker->is_paused && !worker->job_failure) {
+        delaying_workers_.push_back(worker->name);
+        has_lagging_worker_ |= worker->is_lagging || worker->is_reserve;
+      }
     }
   }
   CollectStates();
   CollectReplicas();
+  second_guest_wait_time_ = NeedsSecondGuest()
+                                ? std::optional(second_guest_wait_time_.value_or(context_.now))
+                                : std::nullopt;
   second_site_lag_.Update(evidence_, ledger_.GetAgreedStep());
   evidence_.is_second_site_overdue = second_site_lag_.is_overdue();
   dispute_ = FindFirstDispute(evidence_);
   verdict_ = dispute_ ? JudgeDispute(evidence_, dispute_->step) : Verdict();
   UpdateSuspects();
+  // The results that differed may be lost with a leader, while a total still has the suspect's
+  // terms.
+  const std::optional<Step> disputed_step = invalidations_.FindDisputedStep(stage_);
+  evidence_.recorded_dispute_step = disputed_step;
+  if (!dispute_ && disputed_step && ledger_.GetAgreedStep() < context_.GetFinalStep()) {
+    dispute_ = {*disputed_step,
+                fmt::format("replicas of stage {} disagreed on step {}, and their results are lost",
+                            stage_, *disputed_step)};
+  }
   if (!dispute_) dispute_ = FindUnauditableUpdate();
 }
 
@@ -150,7 +172,7 @@ void StageCommitter::CollectEvidence(Step base_step) {
 std::optional<Dispute> StageCommitter::FindUnauditableUpdate() const {
   const Step step = ledger_.GetAgreedStep() + 1;
   const auto is_loaded = [&](const HeldState& held) {
-    return held.info.step == step && !held.inputs;
+    return held.info.step == step && !held.inputs && !held.is_audit_pending;
   };
   for (const ReplicaEvidence& replica : evidence_.replicas) {
     if (replica.state_step >= step &&
@@ -177,6 +199,28 @@ bool StageCommitter::CanUseTwoMachines() const {
     return CanBecomeAuditor(*worker, stage_) &&
            !evidence_.AreOnOneMachine(worker->name, evidence_.replicas.front().name);
   });
+}
+
+// A promoted standby may hold the next state already, which would commit without an audit.
+bool StageCommitter::NeedsSecondGuest() const {
+  const auto is_guest = [&](const WorkerInfo* worker) {
+    return worker->has_home_stage && worker->stage != stage_;
+  };
+  return context_.options.settings.rebalance_delay_ms > 0 && HasOneMachine(evidence_) &&
+         (context_.lacks_majority ||
+          std::ranges::all_of(membership_.ListReplicas(stage_), is_guest)) &&
+         CanUseTwoMachines();
+}
+
+// A worker that has withdrawn returns as soon as it sees that the stage is on one machine.
+bool StageCommitter::AwaitsAuditor() const {
+  if (second_guest_wait_time_ && context_.now < *second_guest_wait_time_ + kSecondGuestTimeout) {
+    return true;
+  }
+  return HasOneMachine(evidence_) &&
+         std::ranges::any_of(delaying_workers_, [&](const WorkerName& worker) {
+           return !evidence_.AreOnOneMachine(worker, evidence_.replicas.front().name);
+         });
 }
 
 // The inputs or the commit may be wrong instead, so without another machine the stage goes on.
@@ -241,6 +285,12 @@ bool StageCommitter::HasSuspect() const {
                      });
 }
 
+// An exclusion voids the uncommitted steps, so the later ones were agreed with its suspects'
+// audits. A suspect that has left does not hold up an ordinary commit either.
+bool StageCommitter::HasOpenSuspicion() const {
+  return HasSuspect() && !invalidations_.ListSuspects(stage_).empty();
+}
+
 const WorkerName* StageCommitter::FindUnconfirmableSuspect() const {
   return HasOneMachine(evidence_) ? FindSuspectOnMachine(evidence_, evidence_.replicas.front().name)
                                   : nullptr;
@@ -255,6 +305,14 @@ bool StageCommitter::NeedsValidationAudit(Step step) const {
   return context_.options.settings.audit_every != 0 || NeedsAudit(step);
 }
 
+// A fault that has only caused repeated work must meet whole updates, which show whose it is.
+bool StageCommitter::NeedsWholeUpdate(Step step) const {
+  return dispute_ || NeedsAuditors() || step <= last_suspect_step_ ||
+         std::ranges::any_of(invalidations_.List(), [&](const Invalidation& invalidation) {
+           return invalidation.excluded.empty() && step < invalidation.step + kWholeUpdateStepCount;
+         });
+}
+
 ReceiptDecision StageCommitter::DecideStep(Step step) const {
   const int group_count = context_.NeedsValidation(step) ? context_.GetValidationGroupCount() : 0;
   const bool is_last_stage = stage_ == Stage(context_.GetStageCount() - 1);
@@ -266,6 +324,7 @@ ReceiptDecision StageCommitter::DecideStep(Step step) const {
 
 std::map<Step, StageReceipt> StageCommitter::IssueReceipts() const {
   std::map<Step, StageReceipt> receipts;
+  if (AwaitsAuditor()) return receipts;
   const Step agreed_step = ledger_.GetAgreedStep();
   for (Step step = agreed_step + 1; step <= agreed_step + kMaxUncommittedSteps; ++step) {
     ReceiptDecision decision = DecideStep(step);
@@ -295,6 +354,14 @@ std::optional<CommitProposal> StageCommitter::ProposeCommit(
 }
 
 bool StageCommitter::ExpectsState(const Dispute& dispute) const {
+  const auto awaits_audit = [&](const ReplicaEvidence& replica) {
+    const auto is_pending = [&](const HeldState& held) {
+      return held.info.step <= dispute.step && held.is_audit_pending;
+    };
+    return replica.state_step &&
+           std::ranges::any_of(inboxes_.inventories.Find(replica.name)->states, is_pending);
+  };
+  if (std::ranges::any_of(evidence_.replicas, awaits_audit)) return true;
   const StepEvidence* step = FindOrNull(evidence_.steps, dispute.step);
   if (dispute.step <= base_step_ || step == nullptr) return false;
   return std::ranges::any_of(evidence_.replicas, [&](const ReplicaEvidence& replica) {
@@ -376,6 +443,7 @@ std::string StageCommitter::DescribeWait() const {
         *suspect, invalidations_.suspicions().at(*suspect).step);
   }
   if (dispute_) return "a third result, because " + dispute_->description;
+  if (AwaitsAuditor()) return "a replica on another machine, which is about to audit it";
   const ReceiptDecision decision = DecideStep(ledger_.GetAgreedStep() + 1);
   const auto* missing = std::get_if<MissingEvidence>(&decision);
   if (missing == nullptr || *missing == MissingEvidence::kState) return "";

@@ -34,8 +34,12 @@ class StageCommitter {
   bool NeedsAudit(Step step) const;
   // The steps that runtime.audit_every selects may include no validation step, so all are audited.
   bool NeedsValidationAudit(Step step) const;
+  // Whether each replica must compute all of the update at once, instead of dividing it.
+  bool NeedsWholeUpdate(Step step) const;
   // Whether the stage needs further machines, because of a suspect or a failed update.
   bool NeedsAuditors() const { return HasSuspect() || update_failure_time_; }
+  // Whether a replica is under a suspicion that no exclusion explains.
+  bool HasOpenSuspicion() const;
 
   std::map<Step, StageReceipt> IssueReceipts() const;
   // `receipts` holds each stage's receipt for the next step, or null.
@@ -66,6 +70,10 @@ class StageCommitter {
   bool IsClearedByMajority(const WorkerName& worker) const;
   // Whether the stage has replicas on two machines, or the coordinator can add the second.
   bool CanUseTwoMachines() const;
+  // Whether a takeover needs the stage on two machines, and the coordinator can add the second.
+  bool NeedsSecondGuest() const;
+  // Whether the stage is on one machine, and a second one is about to host it.
+  bool AwaitsAuditor() const;
   // Returns a suspect on the machine that has all of the stage's replicas, or null.
   const WorkerName* FindUnconfirmableSuspect() const;
   std::optional<Dispute> FindUnauditableUpdate() const;
@@ -84,6 +92,11 @@ class StageCommitter {
   // Recently agreed states with two of their authors, whose votes outlast their copies in memory.
   std::map<Step, StateEvidence> audited_states_;
   std::optional<uint64_t> membership_version_;  // Of `evidence_.working_disks`.
+  // The home replicas that have withdrawn, delay commits or are reserves, as of
+  // `membership_version_`.
+  std::vector<WorkerName> delaying_workers_;
+  bool has_lagging_worker_ = false;  // One of `delaying_workers_` is lagging or a reserve.
+  std::optional<Time> second_guest_wait_time_;  // Since when NeedsSecondGuest holds.
   SecondSiteLag second_site_lag_;
   Step last_suspect_step_;  // The last step to which a suspect may have contributed.
   std::optional<Dispute> dispute_;

@@ -1,6 +1,28 @@
 #include "protocol/durability/catch_up_planner.h"
 
+#include "protocol/durability/takeover_rule.h"
+#include "stage/update_costs.h"
+
 namespace farpipe {
+namespace {
+
+// The holders of a state triple in the time of two transfers (journal/bug-A290-open-step.md).
+constexpr int kMaxFetchesPerHolder = 2;
+
+bool IsAboutToHaveTotal(const StageView& view, const ReplicaView& replica, Step step) {
+  return step > view.agreed_step && view.IsCurrent(replica, step) && !replica.IsLeaving();
+}
+
+// Whether a worker outside `site` is a current guest of the stage.
+bool HasCurrentGuest(const StageView& view, const std::string& site) {
+  return std::ranges::any_of(view.replicas, [&](const ReplicaView& replica) {
+    const WorkerInfo& worker = *replica.worker_info;
+    return worker.site != site && worker.has_home_stage && worker.stage != view.stage &&
+           replica.GetUsableStep(view.base_step) >= view.base_step - 1;
+  });
+}
+
+}  // namespace
 
 size_t GetRingPredecessor(Stage stage, size_t site_count, size_t site_index, size_t distance) {
   const size_t stride = stage.value() % 2 == 0 ? 1 : site_count - 1;
@@ -15,8 +37,16 @@ bool CatchUpPlanner::HasTotalsAfter(const StageView& view, Step step, int max_la
   return true;
 }
 
-int CatchUpPlanner::GetMaxLagSteps(const ReplicaView& replica) const {
-  return restart_counts_.contains(replica.GetName()) ? kMaxExtendedLagSteps : kMaxLagSteps;
+// A standby keeps its totals until it has applied them, whereas the replicas drop those. After a
+// takeover, they are the only way to the base state.
+bool CatchUpPlanner::CanCatchUp(const StageView& view, const ReplicaView& replica,
+                                Step step) const {
+  if ((replica.is_standby || !view.states.contains(view.base_step)) && step < view.base_step) {
+    step = std::min(replica.FollowTotals(step), view.base_step);
+  }
+  return HasTotalsAfter(
+      view, step,
+      restart_counts_.contains(replica.GetName()) ? kMaxExtendedLagSteps : kMaxLagSteps);
 }
 
 void CatchUpPlanner::CountRestart(const StageView& view, const ReplicaView& replica,
@@ -25,6 +55,17 @@ void CatchUpPlanner::CountRestart(const StageView& view, const ReplicaView& repl
   if (previous != nullptr && previous->load && previous->load->info.step < load.info.step &&
       previous->load->info.step < view.base_step - kMaxLagSteps) {
     ++restart_counts_[replica.GetName()];
+  }
+}
+
+// A standby that this leader has not supplied so far may have been cut off.
+void CatchUpPlanner::RecordOverrun(const StageView& view, const ReplicaView& standby,
+                                   std::optional<Step> state_step) {
+  const Assignment* previous = FindOrNull(previous_assignment_, standby.GetName());
+  if (previous == nullptr) return;
+  if (previous->load) state_step = previous->load->info.step;
+  if (state_step && standby.FollowTotals(*state_step) < view.base_step - kMaxLagSteps) {
+    overrun_standbys_.insert(standby.GetName());
   }
 }
 
@@ -41,7 +82,7 @@ std::optional<StateSource> CatchUpPlanner::SelectRestart(const StageView& view,
   const StateView* base_state = FindOrNull(view.states, view.base_step);
   const Assignment* previous = FindOrNull(previous_assignment_, replica.GetName());
   if (previous != nullptr && previous->load &&
-      HasTotalsAfter(view, previous->load->info.step, GetMaxLagSteps(replica))) {
+      CanCatchUp(view, replica, previous->load->info.step)) {
     StateSource source = *previous->load;
     if (const StateView* state = FindOrNull(view.states, source.info.step)) {
       return state->CreateSource(*replica.worker_info);
@@ -70,7 +111,9 @@ bool CatchUpPlanner::AwaitsSiteCopy(const StageView& view, const ReplicaView& re
     return !fetching_sites_.insert(site).second &&
            !ContainsValue(state->disk_holders, replica.worker_info);
   }
-  if (view.replica_count <= context_.options.thresholds.max_small_stage_replicas ||
+  // A site that returns after a takeover fetches the states of all of its stages at once.
+  if ((view.replica_count <= context_.options.thresholds.max_small_stage_replicas &&
+       !HasCurrentGuest(view, site)) ||
       info.step == Step(0)) {
     return false;
   }
@@ -82,6 +125,45 @@ bool CatchUpPlanner::AwaitsSiteCopy(const StageView& view, const ReplicaView& re
     }
   }
   return !fetching_sites_.insert(site).second;
+}
+
+// A fetch that outlasts a step may be limited by its receiver, so it no longer counts.
+int CatchUpPlanner::CountFetches(const WorkerName& holder) const {
+  const Duration timeout = std::max(context_.step_duration, kRefreshInterval);
+  return static_cast<int>(std::ranges::count_if(guest_fetches_, [&](const auto& entry) {
+    return entry.second.holder == holder && context_.now < entry.second.start_time + timeout;
+  }));
+}
+
+// A holder divides its core and its network among its transfers, so they would all end last.
+bool CatchUpPlanner::ReserveHolder(const StageView& view, const ReplicaView& replica,
+                                   StateSource& load) {
+  const StateView* state = FindOrNull(view.states, load.info.step);
+  if (state == nullptr || load.source_workers.empty() || replica.is_standby ||
+      ContainsValue(state->disk_holders, replica.worker_info) || !IsTakenOver(view)) {
+    return true;
+  }
+  std::vector<WorkerName> holders;
+  for (const WorkerInfo* holder : state->memory_holders) {
+    if (holder->site == replica.worker_info->site && !holder->has_slow_network) {
+      holders.push_back(holder->name);
+    }
+  }
+  if (holders.empty()) return true;
+  const GuestFetch* fetch = FindOrNull(guest_fetches_, replica.GetName());
+  if (fetch == nullptr || fetch->step != load.info.step) {
+    WorkerName holder = load.source_workers.front();
+    if (CountFetches(holder) >= kMaxFetchesPerHolder) {
+      holder = std::ranges::min(holders, {}, std::bind_front(&CatchUpPlanner::CountFetches, this));
+    }
+    if (CountFetches(holder) >= kMaxFetchesPerHolder) return false;
+    fetch = &(guest_fetches_[replica.GetName()] = {holder, load.info.step, context_.now});
+  }
+  if (ContainsValue(holders, fetch->holder)) {
+    std::erase(load.source_workers, fetch->holder);
+    load.source_workers.insert(load.source_workers.begin(), fetch->holder);
+  }
+  return true;
 }
 
 // The search ends at the first site with a holder, so there is no cycle.
@@ -96,7 +178,7 @@ const ReplicaView& CatchUpPlanner::FindRingSource(const StageView& view, const R
         sites_[GetRingPredecessor(view.stage, sites_.size(), own_index, distance)];
     const ReplicaView* requester = nullptr;
     for (const ReplicaView* other : replicas_) {
-      if (other->worker_info->site != site) continue;
+      if (other->worker_info->site != site || other->is_standby) continue;
       if (other->inventory->totals.contains(step)) return *other;
       // A replica that lags behind `replica` would delay it.
       const std::optional<Step> other_step = other->GetUsableStep(view.base_step);
@@ -119,7 +201,8 @@ const ReplicaView& CatchUpPlanner::SelectTotalSource(const StageView& view,
   if (source->worker_info->site != replica.worker_info->site) {
     if (!requesters.empty()) {
       source = requesters[(requesters.size() - 1) / kTreeFanIn];
-    } else if (view.replica_count > context_.options.thresholds.max_small_stage_replicas) {
+    } else if (!replica.is_standby &&
+               view.replica_count > context_.options.thresholds.max_small_stage_replicas) {
       source = &FindRingSource(view, replica, step);
     }
     // One sender keeps the totals in order. Two would share the link, and delay the earlier total.
@@ -140,7 +223,8 @@ const ReplicaView& CatchUpPlanner::SelectTotalSource(const StageView& view,
     const ReplicaView* sender =
         view.FindReplica(has_parent ? earlier->shards.front().parent : earlier->feedback_source);
     if (sender != nullptr &&
-        (sender->inventory->totals.contains(step) || ContainsValue(requesters, sender))) {
+        (sender->inventory->totals.contains(step) || ContainsValue(requesters, sender) ||
+         (replica.is_standby && IsAboutToHaveTotal(view, *sender, step)))) {
       source = sender;
     }
   }
@@ -163,30 +247,55 @@ void CatchUpPlanner::AddTotalSources(const StageView& view, const ReplicaView& r
   }
 }
 
+void CatchUpPlanner::AddNextTotalSources(const StageView& view, const ReplicaView& standby,
+                                         Step state_step, Assignment& assignment) const {
+  const Assignment* previous = FindOrNull(previous_assignment_, standby.GetName());
+  const WorkerName previous_source = previous != nullptr && !previous->reductions.empty()
+                                         ? previous->reductions.rbegin()->second.feedback_source
+                                         : "";
+  const Step last_step = std::min(context_.GetFinalStep(), view.newest_state_step + 2);
+  for (Step step = std::max(state_step, view.agreed_step) + 1; step <= last_step; ++step) {
+    if (view.totals.contains(step) || standby.inventory->totals.contains(step)) continue;
+    const auto get_rank = [&](const ReplicaView& replica) {
+      return std::tuple(!IsAboutToHaveTotal(view, replica, step), replica.worker_info->IsSlow(),
+                        replica.GetName() != previous_source, replica.costs.GetTotal());
+    };
+    const WorkerName& source = std::ranges::min_element(view.replicas, {}, get_rank)->GetName();
+    assignment.reductions[step] = {.shards = {{.parent = source}}, .feedback_source = source};
+  }
+}
+
 Step CatchUpPlanner::AddAssignment(const StageView& view, const ReplicaView& replica,
                                    Assignment& assignment) {
   std::optional<Step> state_step = replica.GetUsableStep(view.base_step);
   if (state_step >= view.base_step) restart_counts_.erase(replica.GetName());
-  if (!state_step || (*state_step < view.base_step &&
-                      !HasTotalsAfter(view, *state_step, GetMaxLagSteps(replica)))) {
+  if (!state_step || (*state_step < view.base_step && !CanCatchUp(view, replica, *state_step))) {
     assignment.load = SelectRestart(view, replica);
+    if (replica.is_standby && assignment.load) RecordOverrun(view, replica, state_step);
     if (assignment.load) CountRestart(view, replica, *assignment.load);
-    if (assignment.load && AwaitsSiteCopy(view, replica, assignment.load->info)) {
+    if (assignment.load && (AwaitsSiteCopy(view, replica, assignment.load->info) ||
+                            !ReserveHolder(view, replica, *assignment.load))) {
       assignment.load.reset();
       previous_assignment_.erase(replica.GetName());
       return view.base_step + 1;
     }
-    state_step = assignment.load ? assignment.load->info.step : view.base_step;
+    // Without a state to load, its own totals shorten the replay that follows.
+    state_step = assignment.load ? assignment.load->info.step : state_step.value_or(view.base_step);
   } else if (const StateView* next = FindOrNull(view.states, *state_step + 1);
              next != nullptr &&
              *state_step < std::min(view.agreed_step, view.base_step + kMaxUncommittedSteps) &&
-             !view.totals.contains(*state_step + 1)) {
+             !view.totals.contains(*state_step + 1) &&
+             !replica.inventory->totals.contains(*state_step + 1)) {
     // Only committed states are loaded: the commit rule counts the replicas that compute a state.
     if (!AwaitsSiteCopy(view, replica, next->info)) {
       assignment.load = next->CreateSource(*replica.worker_info);
     }
   }
   AddTotalSources(view, replica, *state_step, assignment);
+  // Its first segments would leave during the replicas' exchange, and slow that to the link's rate
+  // (journal/segmented-update.md).
+  if (replica.is_standby && !HasManySegments(*context_.options.definition, view.stage))
+    AddNextTotalSources(view, replica, *state_step, assignment);
   previous_assignment_[replica.GetName()] = {.load = assignment.load,
                                              .reductions = assignment.reductions};
   return *state_step + 1;
@@ -204,20 +313,39 @@ void CatchUpPlanner::BeginRound(const StageView& view) {
   }
   std::stable_partition(replicas_.begin(), replicas_.end(),
                         [](const ReplicaView* replica) { return !replica->worker_info->IsSlow(); });
-  const auto has_left = [&](const auto& entry) { return view.FindReplica(entry.first) == nullptr; };
+  std::set<WorkerName> standby_names;
+  for (const ReplicaView& standby : view.standbys) {
+    if (view.replicas.empty()) break;
+    replicas_.push_back(&standby);
+    standby_names.insert(standby.GetName());
+  }
+  std::erase_if(overrun_standbys_,
+                [&](const WorkerName& name) { return !standby_names.contains(name); });
+  const auto has_left = [&](const auto& entry) {
+    return view.FindReplica(entry.first) == nullptr && !standby_names.contains(entry.first);
+  };
   std::erase_if(previous_assignment_, has_left);
   std::erase_if(restart_counts_, has_left);
+  std::erase_if(guest_fetches_, [&](const auto& entry) {
+    const ReplicaView* replica = view.FindReplica(entry.first);
+    return replica == nullptr || replica->GetUsableStep(view.base_step) >= entry.second.step;
+  });
 }
 
-Step CatchUpPlanner::AddAssignments(const StageView& view,
+void CatchUpPlanner::AddAssignments(const StageView& view,
                                     std::map<WorkerName, Assignment>& assignments) {
   BeginRound(view);
   Step oldest_needed_total = view.base_step + 1;
   for (const ReplicaView* replica : replicas_) {
-    oldest_needed_total = std::min(oldest_needed_total,
-                                   AddAssignment(view, *replica, assignments[replica->GetName()]));
+    Assignment& assignment = assignments[replica->GetName()];
+    const Step step = assignment.oldest_needed_total = AddAssignment(view, *replica, assignment);
+    oldest_needed_total = std::min(
+        oldest_needed_total, replica->is_standby ? replica->FollowTotals(step - 1) + 1 : step);
   }
-  return oldest_needed_total;
+  for (const ReplicaView* replica : replicas_) {
+    Step& step = assignments[replica->GetName()].oldest_needed_total;
+    step = replica->is_standby ? std::min(step, oldest_needed_total) : oldest_needed_total;
+  }
 }
 
 }  // namespace farpipe

@@ -28,23 +28,43 @@ class CatchUpPlanner {
   CatchUpPlanner(const Context& context, const Membership& membership)
       : context_(context), membership_(membership) {}
 
-  // Adds each replica's state to load, and a source for each total that its `reductions` do not
-  // cover. Returns the oldest step whose total a replica still needs.
-  Step AddAssignments(const StageView& view, std::map<WorkerName, Assignment>& assignments);
+  // Adds each replica's and standby's state to load, and a source for each total that its
+  // `reductions` do not cover. Sets Assignment::oldest_needed_total.
+  void AddAssignments(const StageView& view, std::map<WorkerName, Assignment>& assignments);
   // Whether the totals lead from the state after `step` to the base state.
   static bool HasTotalsAfter(const StageView& view, Step step, int max_lag_steps = kMaxLagSteps);
   // Returns an error if the replica's transfers keep becoming obsolete, or an empty string.
   std::string DescribeRestarts(const WorkerName& name) const;
+  // See StageTimes::overrun_standbys.
+  std::vector<WorkerName> ListOverrunStandbys() const {
+    return {overrun_standbys_.begin(), overrun_standbys_.end()};
+  }
 
  private:
-  int GetMaxLagSteps(const ReplicaView& replica) const;
+  struct GuestFetch {
+    WorkerName holder;
+    Step step;
+    Time start_time;
+  };
+
+  // Whether `replica` can reach the base state from the state after `step`.
+  bool CanCatchUp(const StageView& view, const ReplicaView& replica, Step step) const;
+  // Subscribes `standby` to the next totals before they exist, which saves two round trips.
+  void AddNextTotalSources(const StageView& view, const ReplicaView& standby, Step state_step,
+                           Assignment& assignment) const;
   void CountRestart(const StageView& view, const ReplicaView& replica, const StateSource& load);
+  void RecordOverrun(const StageView& view, const ReplicaView& standby,
+                     std::optional<Step> state_step);
   void BeginRound(const StageView& view);
   Step AddAssignment(const StageView& view, const ReplicaView& replica, Assignment& assignment);
   std::optional<StateSource> SelectRestart(const StageView& view, const ReplicaView& replica) const;
   // Whether another replica of the site already fetches a state across a link, or from a disk. If
   // not, and `replica` must, it becomes that replica.
   bool AwaitsSiteCopy(const StageView& view, const ReplicaView& replica, const StateInfo& info);
+  int CountFetches(const WorkerName& holder) const;
+  // In a stage that is taken over, makes a holder with few fetches the first source of `load`.
+  // Returns false if the replica must wait for one.
+  bool ReserveHolder(const StageView& view, const ReplicaView& replica, StateSource& load);
   // Returns a replica of the nearest site in the ring that holds the total of `step` or requests
   // it. Requires a holder in another site than that of `replica`.
   const ReplicaView& FindRingSource(const StageView& view, const ReplicaView& replica,
@@ -59,12 +79,15 @@ class CatchUpPlanner {
   const Membership& membership_;
   std::map<WorkerName, Assignment> previous_assignment_;  // Only `load` and the sources of totals.
   std::vector<std::string> sites_;                        // Those of this round's replicas, sorted.
-  // This round's, the slow ones last. Only an earlier replica relays to a later one.
+  // This round's, with the slow ones and then the standbys last. Only an earlier replica relays to
+  // a later one.
   std::vector<const ReplicaView*> replicas_;
   // In this round, by site: the replicas that lack each total, and whether one fetches a state.
   std::map<std::pair<std::string, Step>, std::vector<const ReplicaView*>> total_requesters_;
   std::set<std::string> fetching_sites_;
-  std::map<WorkerName, int> restart_counts_;  // Since the replica was last current.
+  std::map<WorkerName, int> restart_counts_;        // Since the replica was last current.
+  std::map<WorkerName, GuestFetch> guest_fetches_;  // By receiver, until it has the state.
+  std::set<WorkerName> overrun_standbys_;
 };
 
 }  // namespace farpipe

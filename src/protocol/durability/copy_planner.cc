@@ -4,6 +4,7 @@
 
 #include "base/random.h"
 #include "protocol/durability/shared_file_rule.h"
+#include "protocol/scheduling/cluster_model.h"
 
 namespace farpipe {
 namespace {
@@ -21,6 +22,29 @@ constexpr Duration kMeetingTimeout = seconds(5);
 // For this long, the status expects a site that is away to hold the pins.
 constexpr Duration kMaxSiteAbsence = std::chrono::minutes(10);
 constexpr int kMinCrashLoopRestartCount = 2;
+
+// Returns `first_step` and the next older snapshots that are on one machine. With hundreds of
+// states, a leader's rounds are rare (ComputeInventoryInterval), so small ones are copied in
+// batches.
+std::set<Step> ListRepairSteps(const CopyPlanner& planner, const Context& context, Stage stage,
+                               const StageView& view, std::optional<Step> first_step) {
+  constexpr size_t kMaxBatchStateCount = 256;
+  constexpr size_t kMaxBatchParameterCount = 4'000'000;
+  if (!first_step) return {};
+  std::set<Step> steps = {*first_step};
+  if (view.states.size() < kMaxBatchStateCount) return steps;
+  const auto parameter_count =
+      static_cast<size_t>(CountParameters(*context.options.definition, stage));
+  const size_t max_count = std::min(kMaxBatchStateCount, kMaxBatchParameterCount / parameter_count);
+  for (auto entry = std::make_reverse_iterator(view.states.find(*first_step));
+       entry != view.states.rend() && steps.size() < max_count; ++entry) {
+    if (context.retention.IsRetainedSnapshot(entry->first, view.agreed_step) &&
+        planner.CanAddCopy(view, entry->second, false)) {
+      steps.insert(entry->first);
+    }
+  }
+  return steps;
+}
 
 }  // namespace
 
@@ -77,7 +101,8 @@ void CopyPlanner::UpdateTargetConditions(const StageView& view) {
 
 bool CopyPlanner::IsUnreliable(const WorkerInfo& worker) const {
   const Restarts* restarts = FindOrNull(restarts_, worker.name);
-  return worker.has_slow_network || worker.is_fetching_log ||
+  return worker.has_slow_network || worker.is_fetching_log || worker.is_draining ||
+         worker.DelaysCommits() ||
          (restarts != nullptr && restarts->count >= kMinCrashLoopRestartCount);
 }
 
@@ -132,7 +157,8 @@ const WorkerInfo* CopyPlanner::FindHedgeTarget(const StageView& view, const Stat
 }
 
 bool CopyPlanner::IsOptional(const StageView& view, Step step) const {
-  return step <= view.agreed_step && context_.retention.IsSnapshotStep(step) &&
+  return step <= view.agreed_step &&
+         (context_.retention.IsSnapshotStep(step) || step == takeover_step_) &&
          !context_.IsPermanent(step);
 }
 
@@ -150,8 +176,9 @@ std::set<std::string> CopyPlanner::ListFinalSites(const StageView& view) const {
   const Step final_step = context_.retention.final_step;
   const StateView* final_state = FindOrNull(view.states, final_step);
   const WorkerList& members = membership_.ListReachable();
+  // The copies of a draining worker may be gone by the time that a site is released.
   if (final_state == nullptr || view.committed_step < final_step ||
-      (!SpansSites(members) && context_.expects_other_site) ||
+      membership_.HasDrainingWorker() || (!SpansSites(members) && context_.expects_other_site) ||
       !ListUnmirroredAbandonedPins(members).empty()) {
     return {};
   }
@@ -234,7 +261,10 @@ std::vector<Step> CopyPlanner::ListUnmirroredSteps(const StageView& view) const 
   std::vector<Step> steps;
   WorkerList known = membership_.ListReachable();
   const bool has_other_site = context_.now < context_.other_site_contact_time + kMaxSiteAbsence;
-  std::ranges::copy(membership_.ListUnreachable(), std::back_inserter(known));
+  std::ranges::copy_if(
+      membership_.ListUnreachable(), std::back_inserter(known), [&](const WorkerInfo* worker) {
+        return !worker->is_draining && !context_.forgotten_workers.contains(worker->name);
+      });
   for (const auto& [step, state] : view.states) {
     if (step == Step(0) || step > view.committed_step) continue;
     bool is_safe = true;
@@ -311,20 +341,40 @@ void CopyPlanner::SelectSnapshot(const StageView& view, const RetentionLimits& l
   SelectStep(view, is_retained, true, mirroring_step_);
 }
 
+// A standby, or a replica in a second site, saves that step itself unless it has skipped it.
+void CopyPlanner::SelectTakeoverStep(const StageView& view, Step step) {
+  takeover_step_.reset();
+  const StateView* state = FindOrNull(view.states, step);
+  if (step == Step(0) || state == nullptr || state->disk_holders.empty()) return;
+  const auto will_save = [&](const ReplicaView& replica) {
+    const std::vector<HeldState>& states = replica.inventory->states;
+    return replica.worker_info->site != state->disk_holders.front()->site &&
+           replica.worker_info->disk_error.empty() &&
+           (states.empty() || states.front().info.step <= step);
+  };
+  if (std::ranges::none_of(view.standbys, will_save) &&
+      std::ranges::none_of(view.replicas, will_save)) {
+    takeover_step_ = step;
+  }
+}
+
 std::map<WorkerName, std::vector<StateSource>> CopyPlanner::PlanCopies(
     const StageView& view, const RetentionLimits& limits) {
   UpdateTargetConditions(view);
   SelectSnapshot(view, limits);
+  SelectTakeoverStep(view, limits.takeover.mirroring_step);
   if (view.agreed_step == context_.retention.final_step) SelectFinalSites();
   save_times_.erase(save_times_.begin(), save_times_.upper_bound(view.agreed_step));
+  const std::set<Step> repair_steps = ListRepairSteps(*this, context_, stage_, view, repair_step_);
   std::map<WorkerName, std::vector<StateSource>> copies;
   for (const auto& [step, state] : view.states) {
-    const bool mirrors = step == mirroring_step_ || step == permanent_step_;
+    const bool mirrors =
+        step == mirroring_step_ || step == permanent_step_ || step == takeover_step_;
     // The commit that a stop has made is at no checkpoint step.
     const bool needs_copies =
         step == view.committed_step ||
         (step > view.committed_step && context_.retention.IsCheckpointStep(step));
-    if (step == Step(0) || !(mirrors || needs_copies || step == repair_step_)) continue;
+    if (step == Step(0) || !(mirrors || needs_copies || repair_steps.contains(step))) continue;
     Holders holders = ListExpectedHolders(view, state);
     // A disk that is slow, but within its timeout, must not set the rate of commits.
     Holders slow_holders = ListWorkersWithoutSpace(view, step);

@@ -20,6 +20,8 @@ CopyTargetRank RankCopyTarget(const WorkerInfo& worker, Stage stage, const std::
 // Decides where the further copies of a stage's states go.
 class CopyPlanner {
  public:
+  using Holders = std::vector<const WorkerInfo*>;
+
   CopyPlanner(const Context& context, Stage stage, const Membership& membership)
       : context_(context), stage_(stage), membership_(membership) {}
 
@@ -46,12 +48,16 @@ class CopyPlanner {
   std::vector<Step> ListLostPins(const StageView& view) const;
 
   // Returns the states that each worker must fetch and store: those that the replicas will not
-  // make durable by themselves, one snapshot, and one pinned step or origin.
+  // make durable by themselves, one snapshot, one pinned step or origin, and one for a takeover.
   std::map<WorkerName, std::vector<StateSource>> PlanCopies(const StageView& view,
                                                             const RetentionLimits& limits);
+  // Returns the best worker for the next copy, or null if `holders` suffice or nobody can help.
+  const WorkerInfo* FindTarget(const Holders& holders, bool mirrors,
+                               const Holders& skipped = {}) const;
+  // The workers that have no space for a further copy of `step`.
+  Holders ListWorkersWithoutSpace(const StageView& view, Step step) const;
 
  private:
-  using Holders = std::vector<const WorkerInfo*>;
   struct Restarts {
     uint64_t incarnation = 0;
     int count = 0;
@@ -67,15 +73,10 @@ class CopyPlanner {
   static Holders ListExpectedHolders(const StageView& view, const StateView& state);
   void UpdateTargetConditions(const StageView& view);
   // Whether a copy to `worker` may not count for long: its network is slow, it lacks the commit
-  // log, or it keeps restarting.
+  // log, it keeps restarting, or it drains.
   bool IsUnreliable(const WorkerInfo& worker) const;
-  // The workers that have no space for a further copy of `step`.
-  Holders ListWorkersWithoutSpace(const StageView& view, Step step) const;
   // The later the result, the worse `worker` is as a target.
   Time GetPenaltyTime(const WorkerName& worker) const;
-  // Returns the best worker for the next copy, or null if `holders` suffice or nobody can help.
-  const WorkerInfo* FindTarget(const Holders& holders, bool mirrors,
-                               const Holders& skipped = {}) const;
   // Returns one more target if the disk of one of the planned `holders` holds up its copy, and a
   // worker without a penalty can help.
   const WorkerInfo* FindHedgeTarget(const StageView& view, const StateView& state, Holders holders,
@@ -90,6 +91,7 @@ class CopyPlanner {
   // Returns a worker of one of `final_sites_` in which none of `holders` is, or null.
   const WorkerInfo* FindFinalSiteTarget(const Holders& holders) const;
   void SelectSnapshot(const StageView& view, const RetentionLimits& limits);
+  void SelectTakeoverStep(const StageView& view, Step step);
   // Keeps `selected` until it is mirrored, so that a slow link completes some. Then selects the
   // newest agreed step that `is_kept` and is not mirrored.
   void SelectStep(const StageView& view, const std::function<bool(Step)>& is_kept, bool mirrors,
@@ -103,6 +105,7 @@ class CopyPlanner {
   std::optional<Step> permanent_step_;
   // A snapshot that is on one machine. Its copy does not wait for a link between sites.
   std::optional<Step> repair_step_;
+  std::optional<Step> takeover_step_;  // See TakeoverSteps::mirroring_step.
   // Each gets every stage of the final step. None is dropped, so that a slow copy completes.
   std::set<std::string> final_sites_;
   std::map<WorkerName, Restarts> restarts_;  // Of the workers that have been targets.

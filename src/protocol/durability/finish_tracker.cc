@@ -8,13 +8,6 @@
 #include "store/store.h"
 
 namespace farpipe {
-namespace {
-
-std::string DescribeMirror(const std::set<std::string>& sites) {
-  return fmt::format("The final step is in each of the sites {}.", fmt::join(sites, ", "));
-}
-
-}  // namespace
 
 void FinishTracker::MergeMarkerSites(const std::set<std::string>& sites) {
   if (sites.size() == 1 && !sites.contains(context_.options.site)) return;
@@ -61,9 +54,7 @@ void FinishTracker::OnFinishedMarkerFound(const FinishedMarker& marker) {
 }
 
 bool FinishTracker::HasUnverifiedFinalStep() const {
-  return std::ranges::any_of(checkpoints_.ListUnverified(), [&](const CheckpointEntry& entry) {
-    return entry.info.step == context_.retention.final_step;
-  });
+  return !checkpoints_.ListUnverified(context_.retention.final_step).empty();
 }
 
 bool FinishTracker::IsVerifying() const {
@@ -147,6 +138,17 @@ std::string FinishTracker::DescribeSingleSite() const {
   return fmt::format("{} Step {} may be in one site too.", text, fmt::join(steps, ", "));
 }
 
+// The leaders have checked the copies of Context::final_sites. Any other `sites` are from markers.
+std::string FinishTracker::DescribeMirror(const std::set<std::string>& sites) const {
+  if (sites == context_.final_sites) {
+    return fmt::format("The final step is in each of the sites {}.", fmt::join(sites, ", "));
+  }
+  return fmt::format(
+      "The final step was in each of the sites {} when the run finished. This start has not "
+      "checked the other sites' copies.",
+      fmt::join(sites, ", "));
+}
+
 std::string FinishTracker::DescribeMirrorRisks(const std::set<std::string>& sites) const {
   std::string text;
   if (!late_disk_failures_.empty()) {
@@ -180,7 +182,8 @@ std::string FinishTracker::DescribeMirrorRisks(const std::set<std::string>& site
 NodeOutcome FinishTracker::CreateOutcome() const {
   const std::set<std::string>& sites = *FindFinalSites();
   NodeOutcome outcome{.kind = NodeOutcome::Kind::kFinished,
-                      .is_unmirrored = sites_.known_sites().size() > 1};
+                      .is_unmirrored = sites_.known_sites().size() > 1,
+                      .site_count = sites.size()};
   if (sites.empty()) {
     outcome.message =
         "An earlier release finished this run without recording which sites hold the final step. "

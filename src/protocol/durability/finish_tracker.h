@@ -58,6 +58,7 @@ class FinishTracker {
   // Whether the checkpoints that this worker's marker counts are still being read.
   bool IsVerifying() const;
   std::string DescribeSingleSite() const;
+  std::string DescribeMirror(const std::set<std::string>& sites) const;
   // Returns the reasons not to release one of two or more `sites`, or an empty string.
   std::string DescribeMirrorRisks(const std::set<std::string>& sites) const;
   // So that a restart does not wait for workers that have exited.

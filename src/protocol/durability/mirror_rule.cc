@@ -21,6 +21,13 @@ bool SpansMachines(const WorkerList& workers) {
   });
 }
 
+size_t CountMachines(const WorkerList& workers) {
+  std::set<MachineId> machines;
+  for (const WorkerInfo* worker : workers) machines.insert(worker->machine_id);
+  machines.erase(kUnsharedMachine);
+  return machines.size() + std::ranges::count(workers, kUnsharedMachine, &WorkerInfo::machine_id);
+}
+
 WorkerList ListWorkingDisks(WorkerList workers) {
   std::erase_if(workers, [](const WorkerInfo* worker) { return !worker->disk_error.empty(); });
   return workers;

@@ -15,6 +15,7 @@ using WorkerList = std::vector<const WorkerInfo*>;
 std::set<std::string> ListSites(const WorkerList& workers);
 bool SpansSites(const WorkerList& workers);
 bool SpansMachines(const WorkerList& workers);
+size_t CountMachines(const WorkerList& workers);
 // Returns those of `workers` that report no disk error.
 WorkerList ListWorkingDisks(WorkerList workers);
 

@@ -1,6 +1,7 @@
 #include "protocol/durability/shared_file_rule.h"
 
 #include <algorithm>
+#include <functional>
 
 namespace farpipe {
 
@@ -20,14 +21,21 @@ std::set<InputReference> ListHeldInputs(const WorkerList& workers) {
   return SelectEffectiveReferences(inputs);
 }
 
-const WorkerInfo* FindMirrorTarget(const SharedFileKey& key, const WorkerList& holders,
-                                   const WorkerList& members) {
-  if (IsMirrored(holders, members)) return nullptr;
+// A draining worker's disk may vanish, so it is neither a holder nor a target.
+const WorkerInfo* FindMirrorTarget(const SharedFileKey& key, const WorkerList& all_holders,
+                                   const WorkerList& all_members) {
+  WorkerList holders = all_holders;
+  WorkerList members = all_members;
+  std::erase_if(members, std::mem_fn(&WorkerInfo::is_draining));
+  const bool needs_handover =
+      std::erase_if(holders, std::mem_fn(&WorkerInfo::is_draining)) > 0 && holders.empty();
+  if (members.empty() || (!needs_handover && IsMirrored(holders, members))) return nullptr;
   WorkerList candidates = ListWorkingDisks(members);
   std::erase_if(candidates, [&](const auto* member) { return ContainsValue(holders, member); });
   std::stable_partition(candidates.begin(), candidates.end(), [&](const auto* member) {
     return member->stage.value() == key.stage_index;
   });
+  if (needs_handover) return candidates.empty() ? nullptr : candidates.front();
   for (const auto is_sufficient : {IsMirrored, IsOnEnoughMachines}) {
     if (is_sufficient(holders, members)) continue;
     for (const WorkerInfo* candidate : candidates) {

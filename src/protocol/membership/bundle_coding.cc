@@ -7,6 +7,8 @@ namespace farpipe {
 namespace {
 
 constexpr size_t kMaxHistoryBytes = 4 << 10;
+// Each flood is compressed once per neighbour, and each bundle indexes the history anew.
+constexpr int kZstdLevel = 1;
 constexpr size_t kMaxEncodingBytes = kMaxFrameHeaderBytes / 2;
 
 }  // namespace
@@ -28,7 +30,7 @@ std::vector<Bundle> BundleCodec::Encode(const std::vector<Packet>& packets) {
     for (Bundle& bundle : Encode({middle, packets.end()})) bundles.push_back(std::move(bundle));
     return bundles;
   }
-  Bundle bundle{position_, Compress(encoding, history_)};
+  Bundle bundle{position_, Compress(encoding, history_, kZstdLevel)};
   ExtendHistory(encoding);
   return {std::move(bundle)};
 }
@@ -38,7 +40,7 @@ std::vector<Packet> BundleCodec::Decode(const Bundle& bundle) {
     throw Error("malformed message: a bundle has position {}, expected {}", bundle.position,
                 position_);
   }
-  const Bytes encoding = Decompress(bundle.bytes, history_);
+  const Bytes encoding = Decompress(bundle.bytes, history_, kMaxFrameHeaderBytes);
   ExtendHistory(encoding);
   return Deserialize<std::vector<Packet>>(encoding, "bundle");
 }

@@ -16,12 +16,12 @@ uint32_t ComputeChecksum(ByteSpan base) {
 
 }  // namespace
 
-Bytes Decompress(ByteSpan compressed, ByteSpan base) {
+Bytes Decompress(ByteSpan compressed, ByteSpan base, size_t max_size_bytes) {
   static thread_local const std::unique_ptr<ZSTD_DCtx, size_t (*)(ZSTD_DCtx*)> context(
       ZSTD_createDCtx(), ZSTD_freeDCtx);
   // The error values exceed the limit too.
   const auto size = ZSTD_getFrameContentSize(compressed.data(), compressed.size());
-  if (size <= kMaxFrameHeaderBytes) {
+  if (size <= max_size_bytes) {
     Bytes encoding(size);
     if (ZSTD_decompress_usingDict(context.get(), encoding.data(), size, compressed.data(),
                                   compressed.size(), base.data(), base.size()) == size) {
@@ -29,23 +29,23 @@ Bytes Decompress(ByteSpan compressed, ByteSpan base) {
     }
   }
   throw Error("malformed message: a delta or bundle is not a zstd frame of at most {} bytes",
-              kMaxFrameHeaderBytes);
+              max_size_bytes);
 }
 
-Bytes Compress(ByteSpan encoding, ByteSpan base) {
+Bytes Compress(ByteSpan encoding, ByteSpan base, int zstd_level) {
   static thread_local const std::unique_ptr<ZSTD_CCtx, size_t (*)(ZSTD_CCtx*)> context(
       ZSTD_createCCtx(), ZSTD_freeCCtx);
   Bytes compressed(ZSTD_compressBound(encoding.size()));
   const size_t size =
       ZSTD_compress_usingDict(context.get(), compressed.data(), compressed.size(), encoding.data(),
-                              encoding.size(), base.data(), base.size(), kZstdLevel);
+                              encoding.size(), base.data(), base.size(), zstd_level);
   FARPIPE_CHECK(ZSTD_isError(size) == 0);
   compressed.resize(size);
   return compressed;
 }
 
 Delta EncodeDelta(size_t type, ByteSpan encoding, ByteSpan base) {
-  return {type, ComputeChecksum(base), Compress(encoding, base)};
+  return {type, ComputeChecksum(base), Compress(encoding, base, kZstdLevel)};
 }
 
 std::optional<Message> DeltaDecoder::Decode(const WorkerName& sender, const Delta& delta,
@@ -53,7 +53,7 @@ std::optional<Message> DeltaDecoder::Decode(const WorkerName& sender, const Delt
   Base& base = bases_[{sender, delta.type, delta.stage}];
   if (delta.base_checksum == 0) base.encoding.clear();
   if (delta.base_checksum != ComputeChecksum(base.encoding)) return std::nullopt;
-  base = {Decompress(delta.bytes, base.encoding), now};
+  base = {Decompress(delta.bytes, base.encoding, kMaxDeltaCodedBytes), now};
   auto message = Deserialize<Message>(base.encoding, "delta-coded message");
   if (message.index() != delta.type) {
     throw Error("malformed message: a delta of type {} holds type {}", delta.type, message.index());

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <set>
 
+#include "base/random.h"
+
 namespace farpipe {
 namespace {
 
@@ -63,7 +65,13 @@ void Dialer::DialUnreachable() {
   }
   const std::vector<std::string>& addresses = unreachable_addresses_;
   for (size_t count = 0; count < std::min<size_t>(kMaxDialsPerSearch, addresses.size()); ++count) {
-    Dial(addresses[search_cursor_++ % addresses.size()]);
+    const std::string& address = addresses[search_cursor_++ % addresses.size()];
+    // A lost worker that returns, or has a slow network, must not be dialled by a whole cluster.
+    const uint64_t bits = RandomStream{context_.options.incarnation}.GetBits(search_cursor_);
+    if (bits % membership_.ListReachable().size() < kMaxSearcherCount * addresses.size() ||
+        ContainsValue(seed_addresses_, address)) {
+      Dial(address);
+    }
   }
   std::erase_if(attempts_, [&](const auto& entry) {
     const Attempt& attempt = entry.second;

@@ -36,12 +36,15 @@ std::vector<WorkerName> SelectCandidates(std::vector<Candidate> workers,
 
 }  // namespace
 
+bool IsFastGateway(const WorkerInfo& worker) {
+  return !worker.IsSlow() && worker.relative_speed >= kMinRelativeSpeed;
+}
+
 Gateways::Gateways(const WorkerInfo& own_record, const std::vector<const WorkerInfo*>& reachable) {
   std::map<std::string, std::vector<Candidate>> sites;
   for (const WorkerInfo* worker : reachable) {
     sites[worker->site].push_back(
-        {&worker->name, ComputeDigest(AsBytes(worker->name)).low,
-         !worker->IsSlow() && worker->relative_speed >= kMinRelativeSpeed});
+        {&worker->name, ComputeDigest(AsBytes(worker->name)).low, IsFastGateway(*worker)});
   }
   const auto own_site = sites.extract(own_record.site);
   if (!own_site) return;

@@ -9,6 +9,9 @@
 
 namespace farpipe {
 
+// Other workers become gateways only if their site has too few of these.
+bool IsFastGateway(const WorkerInfo& worker);
+
 // For each link of one site, the two workers whose session carries all objects while the link is
 // slow. Workers that agree on who is reachable select the same ones, by rendezvous hashing: a
 // site's links have different gateways, and each keeps its own while other workers come and go. A

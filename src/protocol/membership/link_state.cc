@@ -2,6 +2,7 @@
 
 #include "base/random.h"
 #include "data/dataset.h"
+#include "protocol/membership/message_validation.h"
 
 namespace farpipe {
 namespace {
@@ -11,9 +12,13 @@ constexpr size_t kMaxFloodPeers = 12;
 // A membership digest that differs this often in a row is not explained by a flood in progress.
 constexpr int kMaxMismatchCount = 2;
 constexpr Duration kRequestInterval = milliseconds(500);
-constexpr size_t kMaxRecordsPerUpdate = 256;
+constexpr ptrdiff_t kMaxRecordsPerUpdate = 256;
 // In a large cluster, changes are batched for this long per worker.
 constexpr Duration kBatchingPerWorker = std::chrono::microseconds(250);
+// While the rings form, each worker's sessions change dozens of times, and every new record costs
+// every worker some time. So in a large cluster, changes that are not urgent wait this long per
+// worker.
+constexpr Duration kPublicationDelayPerWorker = milliseconds(4);
 
 }  // namespace
 
@@ -44,8 +49,9 @@ void LinkState::AddNeighbor(const WorkerName& peer) {
 }
 
 void LinkState::RemoveNeighbor(const WorkerName& peer) {
+  flood_peers_.reset();
   const auto removed = neighbors_.extract(peer);
-  if (removed && removed.mapped().is_advertised) own_record_changed_ = true;
+  if (removed && removed.mapped().is_published) own_record_changed_ = true;
 }
 
 void LinkState::OnUpdate(const WorkerName& peer, const WorkerInfoUpdate& update) {
@@ -60,11 +66,10 @@ void LinkState::OnRequest(const WorkerName& peer, const WorkerInfoRequest& reque
   SendRecords(peer, membership_.ListMissingRecords(request.known_checksums), false);
 }
 
-void LinkState::MergeRecords(const WorkerName& peer, const std::vector<LinkStateRecord>& records) {
+void LinkState::MergeRecords(const WorkerName& peer, const std::vector<EncodedLinkState>& records) {
   const Neighbor* neighbor = FindOrNull(neighbors_, peer);
   const uint64_t session_id = neighbor != nullptr ? neighbor->session_id : 0;
-  for (const LinkStateRecord& link_state : records) {
-    const WorkerInfo& record = link_state.worker_info;
+  for (const EncodedLinkState& record : records) {
     if (record.name == context_.GetName()) {
       // A record of an earlier incarnation is superseded by outnumbering it; no clock is involved.
       if (record.incarnation != own_record_.incarnation &&
@@ -72,7 +77,9 @@ void LinkState::MergeRecords(const WorkerName& peer, const std::vector<LinkState
         own_record_.sequence = record.sequence;
         own_record_changed_ = true;
       }
-    } else if (membership_.Merge(link_state)) {
+    } else if (membership_.IsNewer(record.name, record.sequence, record.incarnation)) {
+      membership_.Merge(DecodeLinkState(context_, record));
+      flood_peers_.reset();
       unflooded_records_[record.name] = {session_id};
       routes_outdated_ = true;
     } else if (const WorkerInfo* stored = membership_.FindRecord(record.name);
@@ -103,13 +110,19 @@ void LinkState::OnDigest(const WorkerName& peer, Digest digest) {
 
 void LinkState::SendRecords(const WorkerName& peer, const std::vector<const WorkerInfo*>& records,
                             bool is_snapshot) {
-  for (size_t begin = 0; begin < records.size(); begin += kMaxRecordsPerUpdate) {
-    WorkerInfoUpdate update{.is_snapshot = is_snapshot};
-    const size_t end = std::min(begin + kMaxRecordsPerUpdate, records.size());
-    for (size_t index = begin; index < end; ++index) {
-      update.records.push_back(membership_.ExportRecord(records[index]->name));
-    }
-    router_.Send(peer, std::move(update));
+  std::vector<EncodedLinkState> encoded;
+  encoded.reserve(records.size());
+  for (const WorkerInfo* record : records)
+    encoded.push_back(membership_.EncodeRecord(record->name));
+  SendEncodedRecords(peer, std::move(encoded), is_snapshot);
+}
+
+void LinkState::SendEncodedRecords(const WorkerName& peer, std::vector<EncodedLinkState> records,
+                                   bool is_snapshot) {
+  const auto first = std::make_move_iterator(records.begin());
+  for (ptrdiff_t begin = 0; begin < std::ssize(records); begin += kMaxRecordsPerUpdate) {
+    const ptrdiff_t end = std::min(begin + kMaxRecordsPerUpdate, std::ssize(records));
+    router_.Send(peer, WorkerInfoUpdate{{first + begin, first + end}, is_snapshot});
   }
 }
 
@@ -126,22 +139,30 @@ void LinkState::SetOwnCondition(bool ready, const std::string& disk_error) {
       own_record_.max_stage_count == context_.options.max_stage_count &&
       own_record_.is_fetching_log == context_.is_fetching_log &&
       own_record_.is_crash_looping == context_.IsCrashLooping() &&
+      own_record_.is_lagging == context_.is_lagging &&
+      own_record_.is_reserve == context_.is_reserve &&
+      own_record_.is_draining == context_.is_draining &&
       own_record_.job_failure == context_.job_failure &&
       own_record_.has_data == (dataset != nullptr) &&
       own_record_.data_error == context_.data_error &&
       own_record_.lacks_initial_weights == context_.lacks_initial_weights &&
+      std::ranges::equal(context_.standby_stages, own_record_.standby_stages) &&
       std::equal(stages.begin(), stages.end(), own_record_.hosted_stages.begin(),
                  own_record_.hosted_stages.end())) {
     return;
   }
   own_record_.stage = context_.options.stage;
   own_record_.hosted_stages.assign(stages.begin(), stages.end());
+  own_record_.standby_stages.assign(context_.standby_stages.begin(), context_.standby_stages.end());
   own_record_.ready = ready;
   own_record_.has_slow_cpu = context_.has_slow_cpu;
   own_record_.disk_error = disk_error;
   own_record_.max_stage_count = context_.options.max_stage_count;
   own_record_.is_fetching_log = context_.is_fetching_log;
   own_record_.is_crash_looping = context_.IsCrashLooping();
+  own_record_.is_lagging = context_.is_lagging;
+  own_record_.is_reserve = context_.is_reserve;
+  own_record_.is_draining = context_.is_draining;
   own_record_.job_failure = context_.job_failure;
   own_record_.data_error = context_.data_error;
   own_record_.lacks_initial_weights = context_.lacks_initial_weights;
@@ -170,9 +191,16 @@ void LinkState::SetExcluded(std::set<WorkerName> excluded) {
   routes_outdated_ = true;
 }
 
+Duration LinkState::ScaleByWorkerCount(Duration delay_per_worker) const {
+  const size_t worker_count = membership_.ListReachable().size();
+  const bool is_large = worker_count > context_.options.thresholds.max_small_cluster_workers;
+  return delay_per_worker * static_cast<int64_t>(is_large ? worker_count : 0);
+}
+
 // Every change of a record is flooded to all workers, and data sessions come and go with the plans.
 // So a session is advertised only if the overlay may need it.
 void LinkState::AdvertiseSessions() {
+  flood_peers_.reset();
   size_t advertised_count = CountAdvertisedSessions();
   for (auto& [peer, neighbor] : neighbors_) {
     const WorkerInfo* record = membership_.FindReachable(peer);
@@ -180,17 +208,22 @@ void LinkState::AdvertiseSessions() {
                            (!ring_.is_sufficient &&
                             (neighbor.is_advertised || advertised_count < kMinAdvertisedSessions ||
                              membership_.HasNeighbor(peer, own_record_.name)));
+    own_record_changed_ |= record == nullptr && !neighbor.is_published;
     if (std::exchange(neighbor.is_advertised, is_needed) == is_needed) continue;
-    own_record_changed_ = true;
     advertised_count += is_needed ? 1 : 0;
+    const Duration delay = ScaleByWorkerCount(kPublicationDelayPerWorker);
+    if (!publication_time_) publication_time_ = context_.now + delay;
+    own_record_changed_ |= delay == Duration();
   }
 }
 
 void LinkState::PublishOwnRecord() {
   own_record_changed_ = false;
+  publication_time_.reset();
   ++own_record_.sequence;
   LinkStateRecord record{own_record_};
-  for (const auto& [peer, neighbor] : neighbors_) {
+  for (auto& [peer, neighbor] : neighbors_) {
+    neighbor.is_published = neighbor.is_advertised;
     if (neighbor.is_advertised) record.neighbors.push_back(peer);
   }
   membership_.Merge(record);
@@ -199,18 +232,20 @@ void LinkState::PublishOwnRecord() {
 }
 
 void LinkState::FloodRecords() {
-  std::vector<const WorkerInfo*> records;
-  for (const auto& entry : unflooded_records_)
-    records.push_back(membership_.FindRecord(entry.first));
+  std::vector<EncodedLinkState> records;
+  records.reserve(unflooded_records_.size());
+  for (const auto& entry : unflooded_records_) {
+    records.push_back(membership_.EncodeRecord(entry.first));
+  }
   for (const WorkerName& peer : ListFloodPeers()) {
     const uint64_t session_id = neighbors_.at(peer).session_id;
-    std::vector<const WorkerInfo*> unknown_records;
+    std::vector<EncodedLinkState> unknown_records;
     auto record = records.begin();
     for (const auto& [name, origins] : unflooded_records_) {
       if (!ContainsValue(origins, session_id)) unknown_records.push_back(*record);
       ++record;
     }
-    SendRecords(peer, unknown_records, false);
+    SendEncodedRecords(peer, std::move(unknown_records), false);
   }
   unflooded_records_.clear();
   for (auto& [peer, neighbor] : neighbors_) {
@@ -224,10 +259,15 @@ void LinkState::FloodRecords() {
   }
 }
 
+const std::vector<WorkerName>& LinkState::ListFloodPeers() const {
+  if (!flood_peers_) flood_peers_ = SelectFloodPeers();
+  return *flood_peers_;
+}
+
 // The rings keep the flood graph connected. Until they are complete, a fixed random sample of the
 // other sessions adds to them, without the workers that many have joined through: those would
 // receive each record from everyone.
-std::vector<WorkerName> LinkState::ListFloodPeers() const {
+std::vector<WorkerName> LinkState::SelectFloodPeers() const {
   const RandomStream random{context_.options.incarnation};
   std::vector<std::pair<uint64_t, const WorkerName*>> ranking;
   std::vector<const WorkerName*> hubs;
@@ -253,6 +293,7 @@ std::vector<WorkerName> LinkState::ListFloodPeers() const {
 }
 
 Time LinkState::FloodChanges() {
+  own_record_changed_ |= publication_time_ && context_.now >= *publication_time_;
   if ((own_record_changed_ || routes_outdated_) && context_.now >= next_recompute_time_) {
     if (own_record_changed_) PublishOwnRecord();
     FloodRecords();
@@ -260,12 +301,10 @@ Time LinkState::FloodChanges() {
     routes_outdated_ = false;
     ring_ = FindRingPosition(context_, membership_);
     AdvertiseSessions();
-    const size_t worker_count = membership_.ListReachable().size();
-    if (worker_count > context_.options.thresholds.max_small_cluster_workers) {
-      next_recompute_time_ = context_.now + kBatchingPerWorker * worker_count;
-    }
+    next_recompute_time_ = context_.now + ScaleByWorkerCount(kBatchingPerWorker);
   }
-  return own_record_changed_ || routes_outdated_ ? next_recompute_time_ : Time::max();
+  return own_record_changed_ || routes_outdated_ ? next_recompute_time_
+                                                 : publication_time_.value_or(Time::max());
 }
 
 size_t LinkState::CountAdvertisedSessions() const {
@@ -275,8 +314,10 @@ size_t LinkState::CountAdvertisedSessions() const {
 
 bool LinkState::NeedsSession(const WorkerName& peer) const {
   const Neighbor* neighbor = FindOrNull(neighbors_, peer);
-  return neighbor != nullptr && neighbor->is_advertised &&
-         (CountAdvertisedSessions() <= kMaxFloodPeers || ContainsValue(ring_.neighbors, peer));
+  if (neighbor == nullptr) return false;
+  // Closing a published session takes a record of its own.
+  if (!neighbor->is_advertised) return neighbor->is_published;
+  return CountAdvertisedSessions() <= kMaxFloodPeers || ContainsValue(ring_.neighbors, peer);
 }
 
 }  // namespace farpipe

@@ -32,7 +32,7 @@ class LinkState {
   Time FloodChanges();
 
   // The bounded subset of neighbours that floods go to.
-  std::vector<WorkerName> ListFloodPeers() const;
+  const std::vector<WorkerName>& ListFloodPeers() const;
   // Whether the session with `peer` must stay open although no message uses it.
   bool NeedsSession(const WorkerName& peer) const;
   const RingPosition& ring() const { return ring_; }
@@ -43,30 +43,39 @@ class LinkState {
     int mismatch_count = 0;  // Consecutive membership digests that differ from this worker's.
     Time last_mismatch_time{};
     bool is_new = true;
-    bool is_advertised = false;  // In this worker's record, so that it can carry relays and floods.
+    bool is_advertised = false;  // In this worker's next record; it carries floods already.
+    bool is_published = false;   // In its current record, so that it can carry relays.
     bool has_snapshot = false;   // SendReachableRecords was called for it.
   };
 
   void SendRecords(const WorkerName& peer, const std::vector<const WorkerInfo*>& records,
                    bool is_snapshot);
-  void MergeRecords(const WorkerName& peer, const std::vector<LinkStateRecord>& records);
+  void SendEncodedRecords(const WorkerName& peer, std::vector<EncodedLinkState> records,
+                          bool is_snapshot);
+  void MergeRecords(const WorkerName& peer, const std::vector<EncodedLinkState>& records);
   void SendReachableRecords(const WorkerName& peer);
   size_t CountAdvertisedSessions() const;
+  // Returns 0 in a small cluster.
+  Duration ScaleByWorkerCount(Duration delay_per_worker) const;
   void AdvertiseSessions();
   void PublishOwnRecord();
   void FloodRecords();
+  std::vector<WorkerName> SelectFloodPeers() const;
 
   Context& context_;
   Membership& membership_;
   Router& router_;
   WorkerInfo own_record_;
   bool own_record_changed_ = true;
+  // Set if the advertised sessions have changed in a way that makes no worker reachable or not.
+  std::optional<Time> publication_time_;
   bool routes_outdated_ = true;
   Time next_recompute_time_ = Time::min();
   Time next_request_time_ = Time::min();
   std::set<WorkerName> excluded_;
   std::map<WorkerName, Neighbor> neighbors_;
   RingPosition ring_;
+  mutable std::optional<std::vector<WorkerName>> flood_peers_;  // Caches SelectFloodPeers.
   // To the IDs of the sessions that each has arrived on.
   std::map<WorkerName, std::vector<uint64_t>> unflooded_records_;
 };

@@ -29,7 +29,10 @@ auto GetSortKey(const WorkerInfo& record) {
 }  // namespace
 
 Membership::Membership(WorkerName own_name, int stage_count)
-    : own_name_(std::move(own_name)), replicas_(stage_count), leaders_(stage_count) {}
+    : own_name_(std::move(own_name)),
+      replicas_(stage_count),
+      standbys_(stage_count),
+      leaders_(stage_count) {}
 
 Membership::Member* Membership::FindMember(std::string_view name) const {
   const auto* member = FindOrNull(members_, name);
@@ -43,13 +46,16 @@ Membership::Member& Membership::InternMember(const WorkerName& name) {
   return *members_.emplace(key, std::move(member)).first->second;
 }
 
+bool Membership::IsNewer(const WorkerName& name, uint64_t sequence, uint64_t incarnation) const {
+  const WorkerInfo* stored = FindRecord(name);
+  return stored == nullptr ||
+         std::tie(sequence, incarnation) > std::tie(stored->sequence, stored->incarnation);
+}
+
 bool Membership::Merge(const LinkStateRecord& link_state) {
   const WorkerInfo& record = link_state.worker_info;
+  if (!IsNewer(record.name, record.sequence, record.incarnation)) return false;
   Member& member = InternMember(record.name);
-  if (member.has_record && std::tie(record.sequence, record.incarnation) <=
-                               std::tie(member.record.sequence, member.record.incarnation)) {
-    return false;
-  }
   if (!member.has_record || GetSortKey(record) != GetSortKey(member.record)) {
     if (member.has_record) std::erase(sorted_members_, &member);
     const auto is_earlier = [&](const Member* other) {
@@ -70,6 +76,8 @@ bool Membership::Merge(const LinkStateRecord& link_state) {
 }
 
 void Membership::ReplaceEdges(Member& member, const std::vector<WorkerName>& names) {
+  const auto get_name = [](const Member* edge) -> const WorkerName& { return edge->record.name; };
+  if (std::ranges::equal(member.edges, names, {}, get_name)) return;
   // A new vector, because the sessions of a start would leave the old one with twice the capacity.
   std::vector<Member*> edges;
   edges.reserve(names.size());
@@ -165,10 +173,12 @@ void Membership::Recompute(const std::set<WorkerName>& excluded, Time now) {
   reachable_.clear();
   unreachable_.clear();
   for (auto& replicas : replicas_) replicas.clear();
+  for (auto& standbys : standbys_) standbys.clear();
   std::fill(leaders_.begin(), leaders_.end(), nullptr);
   max_replica_count_ = 0;
   digest_ = {};
   link_throughputs_.clear();
+  fast_majorities_.clear();
   for (const Member* member : sorted_members_) {
     const WorkerInfo& record = member->record;
     if (member->next_hop == nullptr) {
@@ -176,6 +186,7 @@ void Membership::Recompute(const std::set<WorkerName>& excluded, Time now) {
       continue;
     }
     reachable_.push_back(&record);
+    if (record.ready) fast_majorities_[record.site] += record.IsSlow() ? -1 : 1;
     for (const Stage stage : record.hosted_stages) {
       if (!record.ready) break;
       replicas_[stage.value()].push_back(&record);
@@ -186,12 +197,17 @@ void Membership::Recompute(const std::set<WorkerName>& excluded, Time now) {
       };
       if (leader == nullptr || get_rank(record) < get_rank(*leader)) leader = &record;
     }
+    for (const Stage stage : record.standby_stages) {
+      if (record.ready) standbys_[stage.value()].push_back(&record);
+    }
     digest_ = digest_ + member->record_digest;
     for (const auto& [site, throughput] : record.link_throughputs) {
       link_throughputs_[{record.site, site}] = throughput;
     }
   }
+  coordinator_ = SelectCoordinator();
   is_ring_closed_ = CheckRing();
+  has_draining_worker_ = std::ranges::any_of(reachable_, &WorkerInfo::is_draining);
   if (const WorkerInfo* own_record = FindRecord(own_name_)) gateways_ = {*own_record, reachable_};
 }
 
@@ -227,12 +243,14 @@ const WorkerInfo* Membership::FindRecord(const WorkerName& name) const {
   return member != nullptr && member->has_record ? &member->record : nullptr;
 }
 
-LinkStateRecord Membership::ExportRecord(const WorkerName& name) const {
+EncodedLinkState Membership::EncodeRecord(const WorkerName& name) const {
   const Member& member = *members_.at(name);
-  LinkStateRecord record{member.record};
-  record.neighbors.reserve(member.edges.size());
-  for (const Member* neighbor : member.edges) record.neighbors.push_back(neighbor->record.name);
-  return record;
+  std::vector<std::string_view> neighbors;
+  neighbors.reserve(member.edges.size());
+  for (const Member* neighbor : member.edges) neighbors.push_back(neighbor->record.name);
+  // The fields of a LinkStateRecord, without a copy.
+  return {name, member.record.sequence, member.record.incarnation,
+          Serialize(std::tie(member.record, neighbors))};
 }
 
 bool Membership::HasNeighbor(const WorkerName& name, const WorkerName& neighbor) const {
@@ -257,19 +275,22 @@ const std::vector<const WorkerInfo*>& Membership::ListReplicas(Stage stage) cons
 // must not affect the choice: two such workers could displace each other without end.
 bool Membership::IsDispensable(const WorkerInfo& worker) const {
   if (!worker.IsSlow()) return false;
-  int fast_majority = 0;
-  for (const WorkerInfo* other : reachable_) {
-    if (other->ready && other->site == worker.site) fast_majority += other->IsSlow() ? -1 : 1;
-  }
+  const int* fast_majority = FindOrNull(fast_majorities_, worker.site);
   const WorkerInfo* leader = FindLeader(worker.stage);
   const bool has_stable_leader = leader != nullptr && !leader->IsSlow();
-  return (fast_majority > 0 || (worker.is_crash_looping && has_stable_leader)) &&
+  return ((fast_majority != nullptr && *fast_majority > 0) ||
+          ((worker.DelaysCommits() || worker.is_draining) && has_stable_leader)) &&
          std::all_of(worker.hosted_stages.begin(), worker.hosted_stages.end(), [&](Stage stage) {
            return FindLeader(stage) != nullptr && !FindLeader(stage)->IsSlow();
          });
 }
 
-const WorkerInfo* Membership::FindCoordinator() const {
+const WorkerInfo* Membership::FindCopyPlanner(Stage stage) const {
+  const WorkerInfo* leader = FindLeader(stage);
+  return leader == nullptr && has_draining_worker_ ? FindCoordinator() : leader;
+}
+
+const WorkerInfo* Membership::SelectCoordinator() const {
   const WorkerInfo* coordinator = nullptr;
   for (auto entry = reachable_.rbegin(); entry != reachable_.rend(); ++entry) {
     const WorkerInfo* worker = *entry;

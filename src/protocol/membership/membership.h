@@ -37,8 +37,10 @@ class Membership {
   std::vector<const WorkerInfo*> ListMissingRecords(std::vector<uint64_t> known_checksums) const;
 
   const WorkerInfo* FindRecord(const WorkerName& name) const;
+  // Whether Merge would store the record.
+  bool IsNewer(const WorkerName& name, uint64_t sequence, uint64_t incarnation) const;
   // These three require a stored record of `name`.
-  LinkStateRecord ExportRecord(const WorkerName& name) const;
+  EncodedLinkState EncodeRecord(const WorkerName& name) const;
   size_t CountNeighbors(const WorkerName& name) const { return members_.at(name)->edges.size(); }
   bool HasNeighbor(const WorkerName& name, const WorkerName& neighbor) const;
   const WorkerInfo* FindReachable(const WorkerName& name) const;
@@ -50,16 +52,26 @@ class Membership {
   const std::vector<const WorkerInfo*>& ListUnreachable() const { return unreachable_; }
   // The reachable and ready workers that host `stage`, in the order of ListReachable.
   const std::vector<const WorkerInfo*>& ListReplicas(Stage stage) const;
+  // The same for the workers that are its standbys. See Context::standby_stages.
+  const std::vector<const WorkerInfo*>& ListStandbys(Stage stage) const {
+    return standbys_.at(stage.value());
+  }
   size_t GetMaxReplicaCount() const { return max_replica_count_; }
   // Returns the first replica, preferring those that have the commit log, those that are not slow
   // and then those whose WorkerInfo::stage it is, or null.
   const WorkerInfo* FindLeader(Stage stage) const { return leaders_.at(stage.value()); }
   // Returns the last ready worker, preferring those that are not slow, or null. In a large cluster
   // it is no leader.
-  const WorkerInfo* FindCoordinator() const;
+  const WorkerInfo* FindCoordinator() const { return coordinator_; }
 
-  // Whether `worker` is in a crash loop, or is slow while most of its site is not, and others host
-  // all of its stages. It then gets no microbatches.
+  // Whether a reachable worker is draining.
+  bool HasDrainingWorker() const { return has_draining_worker_; }
+  // Returns who plans the copies of `stage`: its leader, or while a worker drains and the stage has
+  // no replica, the coordinator. May be null.
+  const WorkerInfo* FindCopyPlanner(Stage stage) const;
+
+  // Whether `worker` delays commits, drains, or is slow while most of its site is not, and
+  // others host all of its stages. It then gets no microbatches.
   bool IsDispensable(const WorkerInfo& worker) const;
 
   const Gateways& gateways() const { return gateways_; }
@@ -67,6 +79,10 @@ class Membership {
   // to send than it could take.
   std::optional<double> FindLinkThroughput(const std::string& source_site,
                                            const std::string& destination_site) const;
+  // The same for all links, by source and destination site.
+  const std::map<std::pair<std::string, std::string>, double>& link_throughputs() const {
+    return link_throughputs_;
+  }
 
  private:
   // Every worker stores one per worker, so a name is stored once and edges point to it.
@@ -88,6 +104,7 @@ class Membership {
   void EvictUnreachable(Time now);
   void DropUnusedNames();
   bool CheckRing() const;
+  const WorkerInfo* SelectCoordinator() const;
 
   WorkerName own_name_;
   // Each key refers to its member's name.
@@ -97,13 +114,18 @@ class Membership {
   std::vector<const WorkerInfo*> reachable_;
   std::vector<const WorkerInfo*> unreachable_;
   std::vector<std::vector<const WorkerInfo*>> replicas_;
+  std::vector<std::vector<const WorkerInfo*>> standbys_;
   Gateways gateways_;
   std::map<std::pair<std::string, std::string>, double> link_throughputs_;
   std::vector<const WorkerInfo*> leaders_;
+  const WorkerInfo* coordinator_ = nullptr;
+  // By site: its ready workers that are not slow, minus those that are.
+  std::map<std::string, int> fast_majorities_;
   size_t max_replica_count_ = 0;
   uint64_t version_ = 0;
   Digest digest_;
   bool is_ring_closed_ = false;
+  bool has_draining_worker_ = false;
 };
 
 }  // namespace farpipe

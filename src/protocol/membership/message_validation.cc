@@ -26,6 +26,8 @@ class Validator {
     } else if constexpr (requires { value.second; }) {
       Visit(value.first);
       Visit(value.second);
+    } else if constexpr (std::is_same_v<T, Bytes> || std::is_same_v<T, std::string>) {
+      return;
     } else if constexpr (requires { value.begin(); }) {
       for (const auto& element : value) Visit(element);
     }
@@ -69,6 +71,9 @@ class Validator {
     Require(
         std::adjacent_find(stages.begin(), stages.end(), std::greater_equal<>()) == stages.end(),
         "the hosted stages of a record are not in ascending order");
+    for (const Stage stage : record.standby_stages) {
+      Require(!ContainsValue(stages, stage), "a record lists a stage as hosted and as standby");
+    }
     for (const auto& [site, throughput] : record.link_throughputs) {
       Require(throughput >= 0, "a link's throughput is negative or NaN");
     }
@@ -91,6 +96,12 @@ class Validator {
     // The initial state is ordered without a description.
     Require(info.run_id == context_.options.run_id || info == StateInfo(),
             "a state belongs to another run");
+  }
+
+  void Check(const HeldState& held) const {
+    Require(!held.own_result || (held.own_result->stage == held.info.stage &&
+                                 held.own_result->step == held.info.step),
+            "a replica's own result is filed under another step or stage");
   }
 
   void Check(const CommitRecord& record) const {
@@ -137,7 +148,9 @@ class Validator {
   }
 
   void Check(const SumShard& shard) const {
-    Require(shard.IsValid() && shard.count <= kMaxSumShardCount, "a shard is out of range");
+    Require(shard.IsValid() && shard.count <= kMaxSumShardCount &&
+                shard.segment_count <= kMaxSumSegmentCount,
+            "a shard is out of range");
   }
 
   const Context& context_;
@@ -147,6 +160,16 @@ class Validator {
 
 void ValidateMessage(const Context& context, const Message& message) {
   std::visit([&](const auto& alternative) { Validator(context).Visit(alternative); }, message);
+}
+
+LinkStateRecord DecodeLinkState(const Context& context, const EncodedLinkState& encoded) {
+  auto record = Deserialize<LinkStateRecord>(encoded.record, "link-state record");
+  const WorkerInfo& info = record.worker_info;
+  Require(std::tie(info.name, info.sequence, info.incarnation) ==
+              std::tie(encoded.name, encoded.sequence, encoded.incarnation),
+          "a link-state record has another name or version than its header");
+  Validator(context).Visit(record);
+  return record;
 }
 
 }  // namespace farpipe

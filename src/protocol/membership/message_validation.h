@@ -9,4 +9,7 @@ namespace farpipe {
 // parts fit together. The state machines use these values as indices without further checks.
 void ValidateMessage(const Context& context, const Message& message);
 
+// Throws Error on the same conditions, which ValidateMessage cannot check in an encoded record.
+LinkStateRecord DecodeLinkState(const Context& context, const EncodedLinkState& encoded);
+
 }  // namespace farpipe

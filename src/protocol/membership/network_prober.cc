@@ -20,6 +20,8 @@ constexpr Duration kConfirmationInterval = seconds(1);
 constexpr double kFastFactor = 2;
 // A worker counts as fast for this many probes after a fast one, because some go to slow peers.
 constexpr uint64_t kFastProbeCount = 3;
+// SendProbeIfDue is called more often, unless the process is starved of CPU time.
+constexpr Duration kMaxCallInterval = milliseconds(900);
 constexpr Duration kMaxHoldDuration = std::chrono::minutes(20);
 
 }  // namespace
@@ -61,7 +63,13 @@ void NetworkProber::OnProbe(const WorkerName& peer, const NetworkProbe& probe,
                                                                  : Result::kUndecided);
 }
 
+bool NetworkProber::HasStalled() const {
+  return pending_.value().has_stalled || context_.now > last_call_time_ + kMaxCallInterval;
+}
+
+// A wrong verdict moves roles and work, which would add to the load that has caused it.
 void NetworkProber::RecordResult(Result result) {
+  if (result == Result::kSlow && HasStalled()) result = Result::kUndecided;
   const Time send_time = std::exchange(pending_, std::nullopt).value().send_time;
   const bool is_slow = result == Result::kSlow;
   if (result == Result::kFast) last_fast_probe_id_ = probe_count_;
@@ -94,6 +102,8 @@ const WorkerName* NetworkProber::SelectPeer() const {
 }
 
 void NetworkProber::SendProbeIfDue() {
+  if (pending_) pending_->has_stalled = HasStalled();
+  last_call_time_ = context_.now;
   if (pending_ && context_.now > pending_->send_time + kEchoTimeout) {
     std::erase_if(size_divisors_, [&](const auto& entry) {
       return membership_.FindRecord(entry.first) == nullptr;

@@ -32,10 +32,12 @@ class NetworkProber {
     // Without the first payload, which may have been on its way before `send_time`.
     std::optional<uint64_t> received_bytes;
     int echo_count = 0;
+    bool has_stalled = false;  // This process did not run for a part of the time.
   };
 
   // Returns null with fewer than two candidates, because one cannot tell which end is slow.
   const WorkerName* SelectPeer() const;
+  bool HasStalled() const;
   void RecordResult(Result result);
 
   Context& context_;
@@ -46,6 +48,7 @@ class NetworkProber {
   // Of the probes to peers whose echo has timed out. Full ones would saturate such a path.
   std::map<WorkerName, int> size_divisors_;
   Time next_time_ = Time::min();
+  Time last_call_time_{};   // Of SendProbeIfDue.
   int contrary_count_ = 0;  // The latest results that contradict `has_slow_network_`.
   std::optional<uint64_t> last_fast_probe_id_;
   bool has_slow_network_ = false;

@@ -13,6 +13,9 @@ constexpr Duration kUnusedSessionTimeout = 5 * kRefreshInterval / 4;
 // Until the joiners of a site know each other, many of them take the first workers of the next site
 // for their successors on the ring.
 constexpr Duration kRemoteSuccessorDelay = seconds(1);
+// For this long after its start, a worker whose sessions have not delivered any record yet dials no
+// further address. Otherwise each joiner would open a session with every --join address.
+constexpr Duration kFirstRecordTimeout = seconds(4);
 constexpr Duration kMaintenanceInterval = milliseconds(200);
 
 }  // namespace
@@ -59,8 +62,9 @@ void Overlay::CreditBypassedGateway(const Packet& packet) {
   };
   if (chunk != nullptr &&
       std::any_of(packet.waypoints.begin(), packet.waypoints.end(), is_remote)) {
-    Send(packet.source, LinkCredit{context_.options.site, chunk->background, chunk->link_position,
-                                   LinkQueue::kMaxWindowBytes});
+    const std::string& site = chunk->relay_site.empty() ? context_.options.site : chunk->relay_site;
+    Send(packet.source,
+         LinkCredit{site, chunk->background, chunk->link_position, LinkQueue::kMaxWindowBytes});
   }
 }
 
@@ -121,7 +125,10 @@ Time Overlay::UpdateSessions() {
     link_state_.SetNetworkCondition(router_.ListLinkThroughputs(), prober_.has_slow_network());
     publisher_.DropExpired();
   }
-  dialer_.DialUnreachable();
+  const bool awaits_records =
+      membership_.ListReachable().size() == 1 && !router_.sessions().empty() &&
+      context_.now < context_.start_time.value_or(context_.now) + kFirstRecordTimeout;
+  if (!awaits_records) dialer_.DialUnreachable();
   return next_time;
 }
 
@@ -143,9 +150,10 @@ void Overlay::PublishGossip(Step agreed_step, const std::set<Invalidation>& inva
   }
 }
 
-uint64_t Overlay::GetGatewayRouteVersion(const WorkerName& destination) const {
-  return ListGateways(destination).empty() ? GetRouteVersion(destination)
-                                           : 2 * membership_.GetVersion() + 1;
+uint64_t Overlay::GetGatewayRouteVersion(const WorkerName& destination,
+                                         const WorkerName* producer) const {
+  return ListGateways(destination, producer).empty() ? GetRouteVersion(destination)
+                                                     : 2 * membership_.GetVersion() + 1;
 }
 
 std::vector<WorkerName> Overlay::ListNeighbors() const {

@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "protocol/membership/detours.h"
 #include "protocol/membership/join_referrals.h"
 #include "protocol/membership/link_state.h"
 #include "protocol/membership/network_prober.h"
@@ -44,14 +45,20 @@ class Overlay {
   void Send(const WorkerName& destination, Message message) {
     router_.Send(destination, std::move(message));
   }
-  // The same through the gateways of a slow link, for the messages of transfers. Few sessions then
-  // cross the link, however many pairs of workers use it.
-  void SendThroughGateways(const WorkerName& destination, Message message) {
-    router_.Send(destination, std::move(message), ListGateways(destination));
+  // The same through the gateways of a link, for the messages of transfers. Few sessions then
+  // cross the link, however many pairs of workers use it. See Router::ListLinkPath for `producer`.
+  void SendThroughGateways(const WorkerName& destination, const WorkerName* producer,
+                           Message message) {
+    router_.Send(destination, std::move(message), ListGateways(destination, producer));
   }
-  std::vector<WorkerName> ListGateways(const WorkerName& destination) const {
-    return router_.ListGateways(destination);
+  std::vector<WorkerName> ListLinkPath(const std::string& site, const WorkerName* producer) const {
+    return router_.ListLinkPath(site, producer);
   }
+  std::vector<WorkerName> ListGateways(const WorkerName& destination,
+                                       const WorkerName* producer) const {
+    return router_.ListGateways(destination, producer);
+  }
+  const std::string& FindRelaySite(const std::string& site) { return detours_.FindRelaySite(site); }
   bool IsWritable(const WorkerName& destination) const { return router_.IsWritable(destination); }
   bool AwaitsSession(const WorkerName& peer) { return router_.AwaitsSession(peer); }
   // See Router::SendChunk.
@@ -84,11 +91,11 @@ class Overlay {
   }
   bool HasSession(const WorkerName& peer) const { return router_.sessions().contains(peer); }
   // The same as GetRouteVersion, for SendThroughGateways.
-  uint64_t GetGatewayRouteVersion(const WorkerName& destination) const;
+  uint64_t GetGatewayRouteVersion(const WorkerName& destination, const WorkerName* producer) const;
   // The last agreed step of PublishGossip.
   Step GetAgreedStep() const { return gossip_.agreed_step; }
   // The bounded subset of neighbours that floods go to.
-  std::vector<WorkerName> ListFloodPeers() const { return link_state_.ListFloodPeers(); }
+  const std::vector<WorkerName>& ListFloodPeers() const { return link_state_.ListFloodPeers(); }
   std::vector<WorkerName> ListNeighbors() const;
 
   const Membership& membership() const { return membership_; }
@@ -111,6 +118,7 @@ class Overlay {
   JoinReferrals referrals_{context_, membership_, dialer_, router_, link_state_};
   Publisher publisher_{context_, membership_, router_};
   NetworkProber prober_{context_, membership_, router_};
+  Detours detours_{context_, membership_};
   Time next_maintenance_time_ = Time::min();
   Gossip gossip_;
   std::map<WorkerName, Time> next_gossip_times_;  // Of every session.

@@ -113,10 +113,17 @@ void Router::SendProbe(const WorkerName& peer, const NetworkProbe& probe, Shared
   Transmit(peer, CreatePacket(peer, probe, {}), std::move(payload), "probe", peer);
 }
 
-std::vector<WorkerName> Router::ListGateways(const WorkerName& destination) const {
+std::vector<WorkerName> Router::ListLinkPath(const std::string& site,
+                                             const WorkerName* producer) const {
+  if (slow_links_.Contains(site)) return membership_.gateways().ListPath(site);
+  return producer != nullptr ? gateway_pool_.ListPath(site, *producer) : std::vector<WorkerName>();
+}
+
+std::vector<WorkerName> Router::ListGateways(const WorkerName& destination,
+                                             const WorkerName* producer) const {
   const WorkerInfo* record = membership_.FindRecord(destination);
-  if (record == nullptr || !slow_links_.Contains(record->site)) return {};
-  std::vector<WorkerName> gateways = membership_.gateways().ListPath(record->site);
+  if (record == nullptr) return {};
+  std::vector<WorkerName> gateways = ListLinkPath(record->site, producer);
   std::erase(gateways, destination);
   return gateways;
 }
@@ -171,8 +178,18 @@ void Router::Forward(Packet packet, SharedBytes payload, const char* traffic_kin
       !ContainsValue(packet.waypoints, context_.GetName())) {
     return SendToNextHop(std::move(packet), std::move(payload), traffic_kind);
   }
+  const std::string& relay_site = std::get<Chunk>(packet.message).relay_site;
+  const bool is_relay = relay_site == context_.options.site;
+  // The first link of a detour ends here, and the second begins at its own gateway.
+  if (is_relay && packet.waypoints.back() == context_.GetName()) {
+    packet.waypoints = membership_.gateways().ListPath(destination->site);
+    if (!ContainsValue(packet.waypoints, context_.GetName())) {
+      return SendToNextHop(std::move(packet), std::move(payload), traffic_kind);
+    }
+  }
+  const std::string& site = relay_site.empty() || is_relay ? destination->site : relay_site;
   const uint32_t min_window_bytes = context_.options.thresholds.min_link_window_bytes;
-  LinkQueue& queue = link_queues_.try_emplace(destination->site, min_window_bytes).first->second;
+  LinkQueue& queue = link_queues_.try_emplace(site, min_window_bytes).first->second;
   queue.Push({std::move(packet), std::move(payload), traffic_kind});
 }
 
@@ -202,8 +219,10 @@ void Router::ServeLink(const std::string& site, LinkQueue& queue) {
     }
     LinkQueue::Entry entry = queue.Pop();
     const Chunk& chunk = entry.GetChunk();
-    Send(entry.packet.source,
-         LinkCredit{site, chunk.background, chunk.link_position, queue.GetWindowBytes()});
+    if (chunk.relay_site != context_.options.site) {
+      Send(entry.packet.source,
+           LinkCredit{site, chunk.background, chunk.link_position, queue.GetWindowBytes()});
+    }
     SendToNextHop(std::move(entry.packet), std::move(entry.payload), entry.traffic_kind);
   }
   queue.RecordIdle(context_.now);
@@ -217,7 +236,9 @@ LinkThroughputs Router::ListLinkThroughputs() const {
   LinkThroughputs throughputs;
   for (const auto& [site, queue] : link_queues_) {
     const std::optional<float> throughput = queue.GetThroughput(context_.now);
-    if (throughput && ContainsValue(membership_.gateways().ListPath(site), context_.GetName())) {
+    // A gateway of the pool measures only its part of a link.
+    if (throughput && ContainsValue(membership_.gateways().ListPath(site), context_.GetName()) &&
+        (slow_links_.Contains(site) || gateway_pool_.ListPath(site, context_.GetName()).empty())) {
       throughputs[site] = *throughput;
     }
   }

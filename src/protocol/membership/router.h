@@ -6,6 +6,7 @@
 #include "protocol/context.h"
 #include "protocol/membership/bundle_coding.h"
 #include "protocol/membership/dialer.h"
+#include "protocol/membership/gateway_pool.h"
 #include "protocol/membership/link_queue.h"
 #include "protocol/membership/membership.h"
 #include "protocol/membership/slow_links.h"
@@ -14,7 +15,7 @@ namespace farpipe {
 
 // Sends packets over this worker's sessions: directly where a session can be opened, otherwise
 // through other workers. In a large stage, the reports, assignments and records that share a hop
-// share a frame. As the gateway of a slow link, it queues the chunks of its site for that link.
+// share a frame. As a gateway of a link, it queues the chunks of its site for that link.
 class Router {
  public:
   struct Session {
@@ -37,8 +38,12 @@ class Router {
 
   // Best effort. A message to this worker is queued for TakeLoopbackPackets.
   void Send(const WorkerName& destination, Message message, std::vector<WorkerName> waypoints = {});
-  // Returns the gateways that lead to `destination`, or none unless a slow link does.
-  std::vector<WorkerName> ListGateways(const WorkerName& destination) const;
+  // Returns the gateways that lead to `site`: those of a slow link, or else those of the
+  // GatewayPool for `producer`, unless that is null. May be empty.
+  std::vector<WorkerName> ListLinkPath(const std::string& site, const WorkerName* producer) const;
+  // The same for the site of `destination`, without `destination` itself.
+  std::vector<WorkerName> ListGateways(const WorkerName& destination,
+                                       const WorkerName* producer) const;
   // The chunk passes `gateways`, and is counted as sent to the site of `destination` by this
   // worker. Returns the size of its frame without `gateways`, whose names count as "relay".
   size_t SendChunk(const WorkerName& destination, std::vector<WorkerName> gateways,
@@ -85,6 +90,7 @@ class Router {
   const Membership& membership_;
   Dialer& dialer_;
   SlowLinks slow_links_{context_, membership_};
+  GatewayPool gateway_pool_{context_, membership_};
   std::map<WorkerName, Session> sessions_;
   uint64_t session_count_ = 0;
   std::map<WorkerName, Time> flush_times_;  // Of the sessions with queued packets.

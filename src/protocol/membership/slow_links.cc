@@ -21,11 +21,10 @@ void SlowLinks::Update(Step agreed_step) {
     is_first_step_ = false;
   }
   const std::string& own_site = context_.options.site;
-  for (const WorkerInfo* worker : membership_.ListReachable()) {
-    for (const auto& [site, throughput] : worker->link_throughputs) {
-      if (!IsSlowRate(throughput) || (worker->site != own_site && site != own_site)) continue;
-      expiry_times_[site == own_site ? worker->site : site] = context_.now + kSlowLinkLifetime;
-    }
+  for (const auto& [sites, throughput] : membership_.link_throughputs()) {
+    const auto& [source, destination] = sites;
+    if (!IsSlowRate(throughput) || (source != own_site && destination != own_site)) continue;
+    expiry_times_[source == own_site ? destination : source] = context_.now + kSlowLinkLifetime;
   }
 }
 

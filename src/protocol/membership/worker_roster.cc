@@ -14,7 +14,8 @@ constexpr int64_t kStoredAbsenceUnitMs = 600'000;
 constexpr size_t kMaxSentEntryCount = 1024;  // So that an update fits a frame.
 
 RosterEntry CreateEntry(const WorkerInfo& worker) {
-  return {worker.name, worker.stage, worker.site, worker.address, worker.hosted_stages};
+  return {worker.name,      worker.stage,      worker.site, worker.address, worker.hosted_stages,
+          /*absence_ms=*/0, worker.is_draining};
 }
 
 }  // namespace
@@ -26,14 +27,31 @@ void WorkerRoster::RestoreEntries(const std::vector<RosterEntry>& entries) {
 }
 
 bool WorkerRoster::MergeEntries(const std::vector<RosterEntry>& entries) {
-  const size_t previous_count = restored_entries_.size();
+  bool has_changed = false;
   for (const RosterEntry& entry : entries) {
-    if (membership_.FindRecord(entry.name) == nullptr &&
-        loss_times_.emplace(entry.name, context_.now - milliseconds(entry.absence_ms)).second) {
+    if (membership_.FindRecord(entry.name) != nullptr) continue;
+    if (loss_times_.emplace(entry.name, context_.now - milliseconds(entry.absence_ms)).second) {
       restored_entries_.push_back(entry);
+      has_changed = true;
+      continue;
     }
+    if (!entry.has_left && entry.hosted_stages.empty()) continue;
+    const auto known = std::ranges::find(restored_entries_, entry.name, &RosterEntry::name);
+    if (known == restored_entries_.end()) continue;
+    has_changed |= entry.has_left && !std::exchange(known->has_left, true);
+    if (known->hosted_stages.empty()) known->hosted_stages = entry.hosted_stages;
   }
-  return restored_entries_.size() > previous_count;
+  return has_changed;
+}
+
+void WorkerRoster::ForgetWorker(const WorkerName& name) {
+  if (membership_.FindReachable(name) != nullptr) return;
+  if (const WorkerInfo* worker = membership_.FindRecord(name)) {
+    forgotten_incarnations_[name] = worker->incarnation;
+    context_.forgotten_workers.insert(name);
+  }
+  const auto known = std::ranges::find(restored_entries_, name, &RosterEntry::name);
+  if (known != restored_entries_.end()) known->has_left = true;
 }
 
 RosterUpdate WorkerRoster::AnswerRequest(const RosterRequest& request) const {
@@ -56,6 +74,25 @@ void WorkerRoster::UpdateAbsences() {
   };
   for (const WorkerInfo* worker : membership_.ListUnreachable()) keep_loss_time(worker->name);
   for (const RosterEntry& entry : restored_entries_) keep_loss_time(entry.name);
+  std::erase_if(forgotten_incarnations_,
+                [&](const auto& entry) { return !loss_times_.contains(entry.first); });
+  context_.forgotten_workers.clear();
+  for (const WorkerInfo* worker : membership_.ListUnreachable()) {
+    if (IsForgotten(*worker)) context_.forgotten_workers.insert(worker->name);
+  }
+  context_.unseen_worker_count =
+      std::ranges::count(restored_entries_, false, &RosterEntry::has_left);
+}
+
+bool WorkerRoster::HasLostHost(Stage stage) const {
+  return std::ranges::any_of(restored_entries_, [&](const RosterEntry& entry) {
+    return ContainsValue(entry.hosted_stages, stage);
+  });
+}
+
+bool WorkerRoster::IsForgotten(const WorkerInfo& worker) const {
+  const uint64_t* incarnation = FindOrNull(forgotten_incarnations_, worker.name);
+  return incarnation != nullptr && *incarnation == worker.incarnation;
 }
 
 std::vector<RosterEntry> WorkerRoster::ListAbsentWorkers() const {
@@ -63,19 +100,23 @@ std::vector<RosterEntry> WorkerRoster::ListAbsentWorkers() const {
   for (const RosterEntry& entry : restored_entries_) {
     if (membership_.FindRecord(entry.name) == nullptr) entries.push_back(entry);
   }
-  for (const WorkerInfo* worker : membership_.ListUnreachable())
+  for (const WorkerInfo* worker : membership_.ListUnreachable()) {
     entries.push_back(CreateEntry(*worker));
+    entries.back().has_left |= IsForgotten(*worker);
+  }
   for (RosterEntry& entry : entries) {
     if (const Time* loss_time = FindOrNull(loss_times_, entry.name)) {
       entry.absence_ms = (context_.now - *loss_time) / milliseconds(1);
     }
   }
+  if (entries.empty()) return entries;
+  // Different sites may use the same private addresses.
+  std::set<std::pair<std::string_view, std::string_view>> used_addresses;
+  for (const WorkerInfo* worker : membership_.ListReachable()) {
+    used_addresses.emplace(worker->address, worker->site);
+  }
   std::erase_if(entries, [&](const RosterEntry& entry) {
-    // Different sites may use the same private addresses.
-    const bool is_replaced =
-        std::ranges::any_of(membership_.ListReachable(), [&](const WorkerInfo* worker) {
-          return worker->address == entry.address && worker->site == entry.site;
-        });
+    const bool is_replaced = used_addresses.contains({entry.address, entry.site});
     return (is_replaced || milliseconds(entry.absence_ms) > kMaxListedAbsence) &&
            membership_.FindLeader(entry.stage) != nullptr;
   });

@@ -13,25 +13,35 @@ namespace farpipe {
 // workers, so a process knows the others from its disk, and from its neighbours' rosters.
 class WorkerRoster {
  public:
-  WorkerRoster(const Context& context, const Membership& membership)
+  WorkerRoster(Context& context, const Membership& membership)
       : context_(context), membership_(membership) {}
 
   void RestoreEntries(const std::vector<RosterEntry>& entries);
   std::vector<RosterEntry> ListEntriesToStore() const;
+  // Also maintains Context::forgotten_workers and Context::unseen_worker_count.
   void UpdateAbsences();
+  // Whether another process has reported the loss of a host of `stage` that this one has never met.
+  bool HasLostHost(Stage stage) const;
+  // Sets RosterEntry::has_left. It does nothing unless `name` is an unreachable worker.
+  void ForgetWorker(const WorkerName& name);
   // Omits the workers that have been replaced or retired, unless their stage has no replica.
   std::vector<RosterEntry> ListAbsentWorkers() const;
 
   RosterRequest CreateRequest() const { return {.includes_restored = !has_stored_entries_}; }
   RosterUpdate AnswerRequest(const RosterRequest& request) const;
-  // Adds the entries of unknown workers, and returns whether there were any.
+  // Adds the entries of unknown workers, and the departures of those that this process has not
+  // seen. Returns whether there were any.
   bool MergeEntries(const std::vector<RosterEntry>& entries);
 
  private:
-  const Context& context_;
+  bool IsForgotten(const WorkerInfo& worker) const;
+
+  Context& context_;
   const Membership& membership_;
   std::vector<RosterEntry> restored_entries_;  // Those of which the membership has no record.
   std::map<WorkerName, Time> loss_times_;
+  // The forgotten processes of which the membership has a record. A later one is a member again.
+  std::map<WorkerName, uint64_t> forgotten_incarnations_;
   // If so, it takes no entries from other disks: an old one would bring back retired workers.
   bool has_stored_entries_ = false;
 };

@@ -34,8 +34,10 @@ struct StageTimes {
   Step unstarted_step;                 // The first step of which no task has begun.
   std::vector<ReplicaTimes> replicas;  // The current ones.
   std::vector<SiteExchange> exchanges;
-  bool has_suspect = false;  // The stage then needs replicas on two machines.
-  FARPIPE_MESSAGE(StageTimes, stage, unstarted_step, replicas, exchanges, has_suspect)
+  bool has_suspect = false;                  // The stage then needs replicas on two machines.
+  std::vector<WorkerName> overrun_standbys;  // Their links do not carry the totals in time.
+  FARPIPE_MESSAGE(StageTimes, stage, unstarted_step, replicas, exchanges, has_suspect,
+                  overrun_standbys)
 };
 
 struct Share {
@@ -50,7 +52,9 @@ struct StageShares {
   Stage stage;
   Step first_step;
   std::vector<Share> shares;  // Sorted by site; only those with microbatches.
-  FARPIPE_MESSAGE(StageShares, stage, first_step, shares)
+  // The least number of steps between two that are mirrored for a takeover; 0 if none is.
+  int32_t mirror_interval_steps = 0;
+  FARPIPE_MESSAGE(StageShares, stage, first_step, shares, mirror_interval_steps)
 };
 
 // To a worker whose record differs from them.
@@ -61,7 +65,10 @@ struct HostingAssignment {
   // no other worker can take over that of the job.
   std::set<Stage> replaced_stages;
   bool is_irreplaceable = false;
-  FARPIPE_MESSAGE(HostingAssignment, stages, has_slow_cpu, replaced_stages, is_irreplaceable)
+  std::set<Stage> standby_stages;  // See Context::standby_stages.
+  bool is_reserve = false;         // See Context::is_reserve. `stages` then lacks its home stage.
+  FARPIPE_MESSAGE(HostingAssignment, is_reserve, stages, has_slow_cpu, replaced_stages,
+                  is_irreplaceable, standby_stages)
 };
 
 }  // namespace farpipe

@@ -74,10 +74,26 @@ struct TaskAssignment {
                   codec_source, is_secondary, validation_audits)
 };
 
+// A replica's part in an update that the replicas of its site divide. See DividedUpdates.
+struct UpdateAssignment {
+  // Indexes of ListMuonParameters, in the order in which each worker computes them.
+  std::map<WorkerName, std::vector<uint16_t>> matrices;
+  bool audits = false;  // It is one of the two that recompute the others' matrices.
+  FARPIPE_MESSAGE(UpdateAssignment, matrices, audits)
+};
+
 struct StateSource {
   StateInfo info;
   std::vector<WorkerName> source_workers;  // Nearest first.
   FARPIPE_MESSAGE(StateSource, info, source_workers)
+};
+
+// The steps from which the run would continue after the loss of a site. Each is 0 if there is none.
+struct TakeoverSteps {
+  Step standby_step;    // The newest that every standby could compute without its stage's replicas.
+  Step mirrored_step;   // The newest checkpoint step that is in two sites for every stage.
+  Step mirroring_step;  // The later one that all stages are mirroring.
+  FARPIPE_MESSAGE(TakeoverSteps, standby_step, mirrored_step, mirroring_step)
 };
 
 // How far every stage has come; a worker deletes no checkpoint that is still needed by this.
@@ -88,8 +104,9 @@ struct RetentionLimits {
   // The next steps whose states the leader needs on disk. A replica's own settings may differ.
   std::vector<Step> checkpoint_steps;
   Step copied_step;  // The newest of all stages' StageSummary::copied_steps, or 0.
+  TakeoverSteps takeover;
   FARPIPE_MESSAGE(RetentionLimits, common_step, mirrored_step, mirroring_step, checkpoint_steps,
-                  copied_step)
+                  copied_step, takeover)
 };
 
 struct Assignment {
@@ -106,8 +123,11 @@ struct Assignment {
   std::optional<Step> replaced_step;
   Step agreed_step;               // As the leader knows it.
   int32_t unavailability_ms = 0;  // See RunTracker::GetUnavailability.
-  FARPIPE_MESSAGE(Assignment, epoch, base_step, load, tasks, reductions, oldest_needed_total,
-                  proposal, retention, stage, replaced_step, agreed_step, unavailability_ms)
+  std::map<Step, UpdateAssignment> updates;
+  bool is_lagging = false;  // See LagMeter.
+  FARPIPE_MESSAGE(Assignment, is_lagging, epoch, base_step, load, tasks, reductions,
+                  oldest_needed_total, proposal, retention, stage, replaced_step, agreed_step,
+                  unavailability_ms, updates)
 };
 
 // Asks a worker of any stage to store states of the sender's stage.
@@ -117,7 +137,10 @@ struct CopyAssignment {
   std::vector<StateSource> states;
   std::optional<RetentionLimits> retention;  // For a worker that hosts no stage.
   std::vector<Step> optional_steps;          // Of `states`. See Inventory::lacks_snapshot_space.
-  FARPIPE_MESSAGE(CopyAssignment, stage, epoch, states, retention, optional_steps)
+  bool is_handed_over = false;  // To a draining worker: the stage no longer needs its states.
+  bool needs_auditors = false;  // The stage needs even a worker that delays its commits.
+  FARPIPE_MESSAGE(CopyAssignment, stage, epoch, states, retention, optional_steps, is_handed_over,
+                  needs_auditors)
 };
 
 }  // namespace farpipe

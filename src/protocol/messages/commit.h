@@ -26,6 +26,13 @@ struct Invalidation {
   bool operator<(const Invalidation& other) const { return GetFields() < other.GetFields(); }
 };
 
+// The earliest disputed step of an epoch.
+struct DisputeMark {
+  uint32_t invalidation_count = 0;  // It grows with each epoch.
+  Step step;
+  FARPIPE_MESSAGE(DisputeMark, invalidation_count, step)
+};
+
 // A worker's part in a disagreement that no majority has settled.
 struct Suspicion {
   uint32_t version = 0;  // Odd while the worker is a suspect in every stage, until any audit.
@@ -35,8 +42,9 @@ struct Suspicion {
   std::set<MachineId> machine_ids;               // Where it ran. It applies to every worker there.
   std::optional<RunStep> legacy_unaudited_step;  // Only in the metadata of releases before 0.4.0.
   int exclusion_run_index = 0;                   // The run in which it was last excluded.
+  std::map<Stage, DisputeMark> last_disputes;    // No audit removes them.
   FARPIPE_MESSAGE(Suspicion, version, step, opponents, stages, machine_ids, legacy_unaudited_step,
-                  exclusion_run_index)
+                  exclusion_run_index, last_disputes)
   bool AppliesTo(Stage stage) const { return version % 2 == 1 || stages.contains(stage); }
 };
 using Suspicions = std::map<WorkerName, Suspicion>;
@@ -71,7 +79,8 @@ struct Gossip {
 // The record of a step on which all stages agree.
 struct CommitProposal {
   CommitRecord record;
-  // Every state is on enough disks, so the record commits this step and all before it.
+  // Every state is on enough disks, so the record commits this step and all before it. The step may
+  // have been agreed on earlier, without that.
   bool is_durable = false;
   std::set<MachineId> unaudited_machines;  // Those of all receipts.
   FARPIPE_MESSAGE(CommitProposal, record, is_durable, unaudited_machines)

@@ -78,14 +78,21 @@ struct WorkerInfo {
   bool is_fetching_log = false;        // See Context::is_fetching_log.
   bool is_crash_looping = false;       // See Context::interrupted_process_count.
   bool is_paused = false;              // See NodeOptions::is_paused.
-  FARPIPE_MESSAGE(WorkerInfo, is_paused, name, sequence, incarnation, stage, site, address,
-                  has_home_stage, hosted_stages, max_stage_count, ready, disk_error, has_data,
-                  link_throughputs, relative_speed, boundary_creep, train_token_count, machine_id,
-                  has_slow_network, has_slow_cpu, job_failure, is_fetching_log, data_error,
-                  lacks_initial_weights, shared_files, is_crash_looping)
+  std::vector<Stage> standby_stages;   // See Context::standby_stages.
+  bool is_draining = false;  // See Drainer. Once it is unreachable, it has left the cluster.
+  bool is_lagging = false;   // See Context::is_lagging.
+  bool is_reserve = false;   // See Context::is_reserve.
+  FARPIPE_MESSAGE(WorkerInfo, is_reserve, is_paused, is_draining, is_lagging, name, sequence,
+                  incarnation, stage, site, address, has_home_stage, hosted_stages, max_stage_count,
+                  ready, disk_error, has_data, link_throughputs, relative_speed, boundary_creep,
+                  train_token_count, machine_id, has_slow_network, has_slow_cpu, job_failure,
+                  is_fetching_log, data_error, lacks_initial_weights, shared_files,
+                  is_crash_looping, standby_stages)
 
+  // Such a worker gives up its stages if others can host them. See Withdrawal.
+  bool DelaysCommits() const { return is_lagging || is_crash_looping; }
   // Such a worker gets a role only if no other can take them.
-  bool IsSlow() const { return has_slow_network || has_slow_cpu || is_crash_looping; }
+  bool IsSlow() const { return has_slow_network || has_slow_cpu || DelaysCommits() || is_draining; }
   bool CanCompute(Stage hosted) const { return !job_failure || !job_failure->AffectsStage(hosted); }
 };
 
@@ -101,8 +108,17 @@ struct LinkStateRecord {
   FARPIPE_MESSAGE(LinkStateRecord, worker_info, neighbors)
 };
 
+// A flood delivers a record once per neighbour, so only its version is decoded at first.
+struct EncodedLinkState {
+  WorkerName name;
+  uint64_t sequence = 0;
+  uint64_t incarnation = 0;
+  Bytes record;  // A LinkStateRecord with the same three values.
+  FARPIPE_MESSAGE(EncodedLinkState, name, sequence, incarnation, record)
+};
+
 struct WorkerInfoUpdate {
-  std::vector<LinkStateRecord> records;
+  std::vector<EncodedLinkState> records;
   // `records` is part of all that the sender can reach, and it expects the same in return.
   bool is_snapshot = false;
   FARPIPE_MESSAGE(WorkerInfoUpdate, records, is_snapshot)
@@ -122,7 +138,8 @@ struct RosterEntry {
   std::string address;
   std::vector<Stage> hosted_stages;  // Not stored, because they change often.
   int64_t absence_ms = 0;            // At least; the time between two processes does not count.
-  FARPIPE_MESSAGE(RosterEntry, name, stage, site, address, hosted_stages, absence_ms)
+  bool has_left = false;             // It has drained, or an operator has had it forgotten.
+  FARPIPE_MESSAGE(RosterEntry, name, stage, site, address, hosted_stages, absence_ms, has_left)
 };
 
 // Asks a neighbour for the workers that it cannot reach.

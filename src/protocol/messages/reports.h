@@ -34,8 +34,13 @@ struct UpdateInputs {
 
 struct HeldState {
   StateInfo info;
-  std::optional<UpdateInputs> inputs;  // Set if this worker computed it, rather than loaded it.
-  FARPIPE_MESSAGE(HeldState, info, inputs)
+  // Set if this worker has computed all of the update, rather than loaded the state or a direction.
+  std::optional<UpdateInputs> inputs;
+  bool is_audit_pending = false;  // It can still recompute those directions, and so get `inputs`.
+  // What it has computed from `inputs`, if that contradicts the directions from which it made
+  // `info`.
+  std::optional<StateInfo> own_result;
+  FARPIPE_MESSAGE(HeldState, info, inputs, is_audit_pending, own_result)
 };
 
 // What a worker holds of the receiver's stage. Each checkpoint is a receipt.

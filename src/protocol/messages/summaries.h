@@ -39,6 +39,15 @@ struct StageReceipt {
                   unaudited_machines)
 };
 
+// What a stage has ready for a takeover. See TakeoverSteps.
+struct TakeoverSummary {
+  std::optional<Step> standby_step;  // Unset unless the stage has a standby that keeps up.
+  std::set<Step> mirrored_steps;     // The checkpoint steps on working disks of two sites.
+  Step mirroring_step;
+  bool lacks_agreed_state = false;  // Guests or lagging replicas continue from an earlier step.
+  FARPIPE_MESSAGE(TakeoverSummary, standby_step, mirrored_steps, mirroring_step, lacks_agreed_state)
+};
+
 // Goes to the leaders of the neighbouring stages, and of the first stage.
 struct StageSummary {
   Stage stage;
@@ -60,9 +69,12 @@ struct StageSummary {
   // With two `final_sites`: see CopyPlanner::ListUncopyableSteps.
   std::set<Step> unmirrored_steps;
   std::set<Step> missing_steps;  // Those of them that are not pinned, and that no report lists.
+  TakeoverSummary takeover;
+  std::set<Step> durable_steps;  // See ListDurableSteps.
   FARPIPE_MESSAGE(StageSummary, stage, epoch, agreed_step, replaying, available_steps,
                   mirrored_steps, mirroring_step, receipts, forward_placements, backward_placements,
-                  mirror_checksum, copied_steps, final_sites, unmirrored_steps, missing_steps)
+                  mirror_checksum, copied_steps, final_sites, unmirrored_steps, missing_steps,
+                  takeover, durable_steps)
 };
 
 // What the first stage's leader has collected from every stage's, so that the messages between

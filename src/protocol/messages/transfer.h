@@ -5,6 +5,7 @@
 #include <array>
 #include <optional>
 #include <string>
+#include <tuple>
 #include <vector>
 
 #include "base/microbatch_set.h"
@@ -21,13 +22,14 @@ enum class ObjectKind : uint8_t {
   kValidation,
   kActivation,
   kFeedback,
+  kDirection,  // Of one matrix of a divided update.
   kState
 };
 
-// The kinds of TrafficCounters.
+// The kinds of TrafficCounters. Directions count as sums, the other traffic between replicas.
 inline const char* GetObjectKindName(ObjectKind kind) {
   constexpr std::array kNames = {"codec",      "sum",      "gradient", "validation",
-                                 "activation", "feedback", "state"};
+                                 "activation", "feedback", "sum",      "state"};
   return kNames.at(static_cast<size_t>(kind));
 }
 
@@ -35,13 +37,20 @@ inline const char* GetObjectKindName(ObjectKind kind) {
 struct ObjectKey {
   Step step;  // For feedback, the step whose update needs it.
   ObjectKind kind = ObjectKind::kCodec;
-  Stage stage;  // The boundary, or the stage of a sum or state.
+  Stage stage;  // The boundary, or the stage of a sum, direction or state.
   Microbatch microbatch;
   MicrobatchSet microbatches;    // Of a sum.
   std::optional<Digest> digest;  // Of a state.
   SumShard shard;                // Of a sum.
-  FARPIPE_MESSAGE(ObjectKey, step, kind, stage, microbatch, microbatches, digest, shard)
-  bool operator<(const ObjectKey& other) const { return GetFields() < other.GetFields(); }
+  uint16_t matrix_index = 0;     // Of a direction.
+  FARPIPE_MESSAGE(ObjectKey, step, kind, stage, microbatch, microbatches, digest, shard,
+                  matrix_index)
+  // An update begins with the first segment, so all of its sums precede those of the next.
+  bool operator<(const ObjectKey& other) const {
+    if (shard.segment_index == other.shard.segment_index) return GetFields() < other.GetFields();
+    return std::tie(step, kind, stage, shard.segment_index) <
+           std::tie(other.step, other.kind, other.stage, other.shard.segment_index);
+  }
 
   bool IsSynchronization() const {
     return kind == ObjectKind::kCodec || kind == ObjectKind::kFeedback;
@@ -79,6 +88,11 @@ struct Subscription {
   FARPIPE_MESSAGE(Subscription, sequence, generation, epoch, requests, base_sequence, ended_keys)
 };
 
+// The chunks from one worker to another arrive in order within each stream. The background stream
+// carries states, and whatever else only a lagging replica needs. See Detours for the last.
+enum class StreamKind : uint8_t { kData, kBackground, kDetour };
+inline constexpr size_t kStreamKindCount = 3;
+
 // Describes the frame's payload. Without a payload it probes for lost chunks.
 struct Chunk {
   uint64_t generation = 0;
@@ -92,15 +106,27 @@ struct Chunk {
   // For the gateway of the sender's site, if the chunk crosses a link.
   int64_t deadline = 0;        // See ComputeDeadline.
   uint64_t link_position = 0;  // Payload bytes that the sender has put in this queue, inclusive.
+  std::string relay_site;      // Set in the stream of a detour, which passes that site.
   FARPIPE_MESSAGE(Chunk, generation, background, position, request_id, offset, object_size,
-                  stream_id, deadline, link_position)
+                  stream_id, deadline, link_position, relay_site)
+
+  StreamKind GetStreamKind() const {
+    if (!relay_site.empty()) return StreamKind::kDetour;
+    return background ? StreamKind::kBackground : StreamKind::kData;
+  }
 };
 
 struct ChunkAck {
   uint64_t generation = 0;
   bool background = false;
   uint64_t position = 0;
-  FARPIPE_MESSAGE(ChunkAck, generation, background, position)
+  bool is_detour = false;
+  FARPIPE_MESSAGE(ChunkAck, generation, background, position, is_detour)
+
+  StreamKind GetStreamKind() const {
+    if (is_detour) return StreamKind::kDetour;
+    return background ? StreamKind::kBackground : StreamKind::kData;
+  }
 };
 
 // The sender has background chunks in flight. As a control message it passes them, and so tells a

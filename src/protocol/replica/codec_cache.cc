@@ -30,8 +30,8 @@ std::optional<ComputeJob> CodecCache::CreateJob() {
     const Step step = entry.first;
     return ComputeJob{.label = {"load", step},
                       .run = [this, engine = context_.engine, step,
-                              bytes = entry.second.bytes](ThreadPool&) -> Completion {
-                        return [this, step, bytes, codec = engine->DecodeCodec(step, bytes)] {
+                              bytes = entry.second.bytes](ThreadPool& pool) -> Completion {
+                        return [this, step, bytes, codec = engine->DecodeCodec(step, bytes, pool)] {
                           versions_[step] = {bytes, codec};
                         };
                       },

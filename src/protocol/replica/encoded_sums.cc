@@ -1,14 +1,16 @@
 #include "protocol/replica/encoded_sums.h"
 
+#include <algorithm>
+
 #include "codec/errors.h"
 #include "protocol/commit/provenance.h"
 
 namespace farpipe {
 
 SharedBytes AppendShardProvenance(const SharedBytes& sum, SumShard shard,
-                                  const SumProvenance& provenance) {
-  if (shard.index == 0) return AppendProvenance(sum, provenance);
-  return AppendProvenance(sum, {.gradients_digest = provenance.gradients_digest});
+                                  const SumProvenance& provenance, ThreadPool& pool) {
+  if (shard.HasScalars()) return AppendProvenance(sum, provenance, pool);
+  return AppendProvenance(sum, {.gradients_digest = provenance.gradients_digest}, pool);
 }
 
 std::vector<SharedBytes> ListSumBytes(const EncodedSums& sums) {
@@ -31,9 +33,12 @@ std::vector<SharedBytes> ListSumBytes(const EncodedSums& sums) {
 }
 
 SumProvenance MergeProvenances(const EncodedSums& sums) {
+  const auto first =
+      std::ranges::find_if(sums, [](const auto& entry) { return entry.first.shard.HasScalars(); });
+  const SumShard shard = (first != sums.end() ? first : sums.begin())->first.shard;
   SumProvenance merged;
   for (const auto& [key, encoded] : sums) {
-    if (key.shard != sums.begin()->first.shard) break;
+    if (key.shard != shard) continue;
     AddProvenance(SplitProvenance(encoded).provenance, merged);
   }
   return merged;

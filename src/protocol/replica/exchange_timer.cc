@@ -6,7 +6,9 @@ namespace farpipe {
 
 void ExchangeTimer::OnJobStarted(const JobLabel& label, Time now) {
   const std::string_view name = label.name;
-  if (name != "sum" && name != "update") return;
+  const bool has_total = label.update_part == UpdatePart::kLastSegment ||
+                         (label.BeginsUpdate() && label.update_part != UpdatePart::kFirstSegment);
+  if (name != "sum" && !has_total) return;
   std::map<Step, Arrivals>& steps = arrivals_[label.stage];
   Arrivals& arrivals = steps[label.step];
   if (name == "sum") {

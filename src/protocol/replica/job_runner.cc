@@ -4,6 +4,7 @@
 
 #include "codec/errors.h"
 #include "data/read_only_file.h"
+#include "model/token_block.h"
 
 namespace farpipe {
 
@@ -18,8 +19,17 @@ constexpr Duration kUnmeasuredJobDuration = std::chrono::minutes(10);
 constexpr Duration kMinStableUptime = std::chrono::minutes(2);
 
 auto GetFailureKey(Digest epoch, const JobLabel& label) {
-  return std::tuple(epoch, std::string_view(label.name), label.stage, label.step, label.microbatch);
+  return std::tuple(epoch, std::string_view(label.name), label.stage, label.step, label.microbatch,
+                    label.update_part);
 }
+
+bool IsUpdateAudit(const JobLabel& label) { return label.update_part == UpdatePart::kAudit; }
+
+bool IsWholeUpdate(const JobLabel& label) {
+  return label.BeginsUpdate() && label.update_part == UpdatePart::kNone;
+}
+
+bool IsSegment(const JobLabel& label) { return label.update_part >= UpdatePart::kFirstSegment; }
 
 JobFailure::Kind ClassifyError(const Error& error) {
   if (dynamic_cast<const NonFiniteError*>(&error) != nullptr) return JobFailure::Kind::kNonFinite;
@@ -27,32 +37,69 @@ JobFailure::Kind ClassifyError(const Error& error) {
   return JobFailure::Kind::kOther;
 }
 
+// One task fills a thread for every two of its token blocks, and one more task runs in its serial
+// sections. Further ones would only queue ahead of those that arrive later and are more urgent.
+int ComputeMaxUrgentCount(const NodeOptions& options) {
+  const size_t token_count =
+      options.modeled_token_count.value_or(options.definition->GetTokensPerMicrobatch());
+  const size_t task_thread_count = std::max<size_t>(CountTokenBlocks(token_count) / 2, 1);
+  const size_t count = 1 + DivideRoundingUp(options.max_concurrent_jobs, task_thread_count);
+  return std::min(static_cast<int>(count), options.max_concurrent_jobs);
+}
+
 }  // namespace
+
+JobRunner::JobRunner(Context& context)
+    : context_(context), max_urgent_count_(ComputeMaxUrgentCount(context.options)) {}
 
 void KeepMoreUrgentJob(std::optional<ComputeJob> candidate, std::optional<ComputeJob>& best) {
   if (candidate && (!best || candidate->priority < best->priority)) best = std::move(candidate);
 }
 
 bool JobRunner::CanStartTask() const {
-  return jobs_.empty() || (jobs_.front().is_task &&
+  return jobs_.empty() || (jobs_.front().admits_tasks &&
                            std::cmp_less(jobs_.size(), context_.options.max_concurrent_jobs));
 }
 
+bool JobRunner::IsUrgent(const ComputeJob& job) const {
+  return job.task != TaskKind::kWeightGradient && !job.is_preemptible &&
+         context_.GetStageCount() > 1;
+}
+
+// A job needs a free thread to start, so the other tasks leave some to the urgent ones.
+bool JobRunner::CanStart(const ComputeJob& job) const {
+  if (!job.task) return !IsBusy();
+  if (!CanStartTask()) return false;
+  if (context_.GetStageCount() == 1) return true;
+  const int64_t count = std::ranges::count_if(
+      jobs_, [&](const StartedJob& other) { return other.label.is_urgent == IsUrgent(job); });
+  const int thread_count = context_.options.max_concurrent_jobs;
+  return count < (IsUrgent(job) ? max_urgent_count_
+                                : thread_count - std::min(max_urgent_count_, thread_count / 4));
+}
+
+size_t JobRunner::SumReservedBytes() const {
+  size_t size_bytes = 0;
+  for (const StartedJob& job : jobs_) size_bytes += job.memory_bytes;
+  return size_bytes;
+}
+
 void JobRunner::Start(ComputeJob job) {
-  FARPIPE_CHECK(job.task ? CanStartTask() : !IsBusy());
+  FARPIPE_CHECK(CanStart(job));
   RecordCompletions();
   if (job.on_start) job.on_start();
   context_.is_first_microbatch_pending = !is_stable_;
   JobLabel label = job.label;
-  StartedJob* started = &jobs_.emplace_back(StartedJob{job.task.has_value()});
+  label.is_urgent = IsUrgent(job);
+  StartedJob* started = &jobs_.emplace_back(StartedJob{job.task || job.is_preemptible});
   started->label = label;
+  started->memory_bytes = job.memory_bytes;
   started->ends_microbatch = job.task == TaskKind::kWeightGradient;
   started->timeout =
       milliseconds(context_.options.settings.disk_timeout_ms) + EstimateMaxDuration(job);
-  if (job.task || label.name == std::string_view("update")) {
+  if (job.task || (IsWholeUpdate(label) || (IsSegment(label) && !job.is_preemptible))) {
     started->kind = {label.stage, job.task ? static_cast<int>(*job.task) : kUpdateIndex};
   }
-  label.is_urgent = job.task != TaskKind::kWeightGradient && context_.GetStageCount() > 1;
   context_.host.SubmitCompute(label,
                               [this, started, job = std::move(job),
                                epoch = context_.epoch](ThreadPool& pool) -> Completion {
@@ -127,16 +174,51 @@ std::optional<FailedUpdate> JobRunner::FindFailedUpdate(Stage stage) const {
   return failure != nullptr ? std::optional(*failure) : std::nullopt;
 }
 
+// The oldest urgent jobs have the threads. If a job that they preempt shared their time, it would
+// look overdue, and its worker many times slower than it is (journal/large-job-scheduling.md).
+void JobRunner::ChargeJobs(Duration elapsed) {
+  std::vector<StartedJob*> running_jobs;
+  const bool has_urgent_job =
+      std::ranges::any_of(jobs_, [](const StartedJob& job) { return job.label.is_urgent; });
+  for (StartedJob& job : jobs_) {
+    if (job.label.is_urgent != has_urgent_job) continue;
+    job.elapsed += std::min(elapsed, kRefreshInterval);
+    if (!has_urgent_job || std::ssize(running_jobs) < std::max(max_urgent_count_ - 1, 1)) {
+      running_jobs.push_back(&job);
+    }
+  }
+  for (StartedJob* job : running_jobs) {
+    job->duration_us +=
+        static_cast<double>(elapsed.count()) / static_cast<double>(running_jobs.size());
+  }
+}
+
+void JobRunner::RecordDuration(const StartedJob& job) {
+  const JobLabel& label = job.label;
+  if (!IsSegment(label)) return speed_.AddJob(*job.kind, job.duration_us);
+  if (label.BeginsUpdate()) segment_durations_us_[label.stage] = 0;
+  // A standby's segments are not measured, and it may have been promoted since its first one.
+  double* const duration_us = FindOrNull(segment_durations_us_, label.stage);
+  if (duration_us == nullptr) return;
+  *duration_us += job.duration_us;
+  if (label.update_part != UpdatePart::kLastSegment) return;
+  speed_.AddJob(*job.kind, *duration_us);
+  segment_durations_us_.erase(label.stage);
+}
+
 void JobRunner::RecordCompletions() {
   const Duration elapsed = context_.now - std::exchange(advance_time_, context_.now);
+  ChargeJobs(elapsed);
+  if (context_.is_reserve && context_.hosted_stages.empty() && context_.standby_stages.empty()) {
+    speed_.ForgetSamples();
+  }
   for (StartedJob& job : jobs_) {
-    job.duration_us += static_cast<double>(elapsed.count()) / static_cast<double>(jobs_.size());
-    if (job.is_complete && job.kind) speed_.AddJob(*job.kind, job.duration_us);
-    job.elapsed += std::min(elapsed, kRefreshInterval);
+    if (job.is_complete && job.kind) RecordDuration(job);
     if (!job.is_complete || job.has_failed) continue;
     failures_.erase(GetFailureKey(context_.epoch, job.label));
     if (context_.hung_job_name == job.label.name) context_.hung_job_name.clear();
     is_stable_ |= job.ends_microbatch;
+    if (job.label.update_part != UpdatePart::kNone) continue;
     Duration& peak = peak_durations_[{job.label.stage, job.label.name}];
     peak = std::max(job.elapsed, peak - peak / 8);
   }
@@ -150,7 +232,7 @@ void JobRunner::RecordCompletions() {
 }
 
 Duration JobRunner::EstimateMaxDuration(const ComputeJob& job) const {
-  std::string_view name = job.label.name;
+  std::string_view name = IsUpdateAudit(job.label) ? "update" : job.label.name;
   if (const Duration* peak = FindOrNull(peak_durations_, {job.label.stage, name}))
     return kHungJobFactor * *peak;
   if (name == "validation") name = "forward";

@@ -9,7 +9,9 @@ namespace {
 // Returns those of `stages` that are not hosted, except for the kMaxCopyStageCount nearest.
 std::vector<Stage> ListExcessStages(const std::set<Stage>& stages, const Context& context) {
   std::vector<Stage> excess(stages.begin(), stages.end());
-  std::erase_if(excess, [&](Stage stage) { return context.hosted_stages.contains(stage); });
+  std::erase_if(excess, [&](Stage stage) {
+    return context.hosted_stages.contains(stage) || context.standby_stages.contains(stage);
+  });
   const Stage own_stage = context.options.stage;
   std::stable_sort(excess.begin(), excess.end(), [&](Stage left, Stage right) {
     return std::abs(left - own_stage) > std::abs(right - own_stage);
@@ -36,19 +38,20 @@ void LeaderReporter::PublishReports() {
   stages.merge(checkpoint_manager_.ListCurrentStages());
   const std::vector<Stage> excess_stages = ListExcessStages(stages, context_);
   stages.insert(checkpoint_manager_.ListStages().begin(), checkpoint_manager_.ListStages().end());
-  stages.insert(context_.hosted_stages.begin(), context_.hosted_stages.end());
+  for (const auto& entry : replicas_.replicas()) stages.insert(entry.first);
   const std::set<Stage>& refused_stages = checkpoint_manager_.refused_stages();
   stages.insert(refused_stages.begin(), refused_stages.end());
   for (const Stage stage : stages) {
-    const WorkerInfo* leader = overlay_.membership().FindLeader(stage);
-    if (leader == nullptr) continue;
+    const WorkerInfo* leader = overlay_.membership().FindCopyPlanner(stage);
+    Time& next_time = next_inventory_times_.try_emplace(stage, Time::min()).first->second;
+    if (leader == nullptr || context_.now < next_time) continue;
     Inventory inventory{stage, context_.epoch};
     inventory.has_slow_copy = replicas_.fetcher().HasSlowCopy(stage);
     inventory.is_overloaded =
         ContainsValue(excess_stages, stage) || replicas_.fetcher().IsFetching();
     inventory.unconfirmed_steps = checkpoint_manager_.ListUnconfirmedSteps(stage);
     inventory.lacks_snapshot_space =
-        refused_stages.contains(stage) && !context_.hosted_stages.contains(stage);
+        refused_stages.contains(stage) && !replicas_.replicas().contains(stage);
     // What a hung disk holds cannot be read, and must not keep the others from replaying it.
     if (!disk_.IsHung()) inventory.checkpoints = checkpoint_manager_.ListValid(stage);
     inventory.unresumable_steps = ledger_.ListUnresumableSteps(inventory.checkpoints);
@@ -58,6 +61,7 @@ void LeaderReporter::PublishReports() {
       replica->AddToInventory(inventory);
       inventory.incoming_states = replicas_.fetcher().ListIncomingStates();
     }
+    next_time = context_.now + ComputeInventoryInterval(inventory);
     overlay_.Publish(leader->name, std::move(inventory));
   }
 }

@@ -32,6 +32,7 @@ class LeaderReporter {
   const ReplicaSet& replicas_;
   bool has_progress_changed_ = true;
   Time next_progress_time_ = Time::min();
+  std::map<Stage, Time> next_inventory_times_;
 };
 
 }  // namespace farpipe

@@ -25,7 +25,9 @@ Replica::Replica(Context& context, Stage stage, ObjectReceiver& receiver, StateF
       fetcher_(fetcher),
       ledger_(ledger),
       runner_(runner),
-      activation_size_bytes_(std::max<size_t>(context_.engine->GetActivationSizeBytes(), 1)),
+      sizes_(context.options.modeled_sizes
+                 ? context.options.modeled_sizes->at(stage.value())
+                 : ComputeMemorySizes(*context_.engine, context.options.max_concurrent_jobs)),
       states_(context_),
       codecs_(context_) {}
 
@@ -39,6 +41,8 @@ void Replica::EnterEpoch() {
   first_agreed_step_ = solo_agreed_step_ = std::nullopt;
   steps_.clear();
   reductions_.clear();
+  divided_updates_.Clear();
+  segmented_update_.Drop();
   codecs_.DropThrough(Step(std::numeric_limits<int64_t>::max()));
   states_.DropUncommitted(ledger_);
 }
@@ -47,6 +51,8 @@ void Replica::OnObject(const ReceivedObject& object) {
   const ObjectKey& key = object.key;
   if (key.kind == ObjectKind::kCodec) {
     codecs_.OnObject(object);
+  } else if (key.kind == ObjectKind::kDirection) {
+    divided_updates_.OnObject(object);
   } else if (key.kind == ObjectKind::kSum || key.kind == ObjectKind::kFeedback) {
     if (Reduction* reduction = FindOrNull(reductions_, key.step)) reduction->OnObject(object);
   } else if (StepWork* work = FindOrNull(steps_, key.step)) {
@@ -83,6 +89,8 @@ SharedBytes Replica::FindObject(const ObjectKey& key) {
       [[fallthrough]];
     case ObjectKind::kSum:
       return reduction != nullptr ? reduction->FindObject(key) : SharedBytes();
+    case ObjectKind::kDirection:
+      return is_own ? divided_updates_.FindObject(key) : SharedBytes();
     case ObjectKind::kState:
       if (const StatePtr state = states_.Find(key.step)) {
         if (GetStateInfo(*state).digest == key.digest) return GetStateBytes(state);
@@ -106,9 +114,9 @@ void Replica::Discard(const ObjectKey& key) {
 
 // See CatchUpPlanner::kMaxExtendedLagSteps.
 void Replica::DropExcessTotals() {
+  const Step last_step = assignment_.base_step - kMaxLagSteps;
   size_t size_bytes = 0;
-  for (auto end = reductions_.upper_bound(assignment_.base_step - kMaxLagSteps);
-       end != reductions_.begin(); --end) {
+  for (auto end = reductions_.upper_bound(last_step); end != reductions_.begin(); --end) {
     for (const auto& [key, bytes] : std::prev(end)->second.GetTotal()) size_bytes += bytes.size();
     if (size_bytes <= context_.engine->GetStateSizeBytes()) continue;
     reductions_.erase(reductions_.begin(), end);
@@ -132,7 +140,12 @@ void Replica::DropUnneeded() {
   }
   DropExcessTotals();
   codecs_.DropThrough(base_step);
-  states_.DropUnneeded(base_step);
+  // While a promoted standby's report is missing, the stages seem to have no step in common.
+  const RetentionLimits& limits = assignment_.retention;
+  const bool may_need_parent =
+      base_step > Step(1) &&
+      (limits.takeover.standby_step == base_step - 1 || limits.common_step < base_step);
+  states_.DropUnneeded(base_step, may_need_parent && memory_.may_run_ahead);
 }
 
 void Replica::ApplyAssignment(const std::set<ObjectKey>& demand) {
@@ -140,6 +153,8 @@ void Replica::ApplyAssignment(const std::set<ObjectKey>& demand) {
     reductions_.try_emplace(step, context_, step).first->second.SetAssignment(assignment);
   }
   for (auto& [step, reduction] : reductions_) reduction.ObserveDemand(demand);
+  divided_updates_.SetAssignments(assignment_.updates, assignment_.base_step,
+                                  memory_.may_run_ahead);
   for (const auto& entry : assignment_.tasks) {
     const Step step = entry.first;
     if (!steps_.contains(step)) {
@@ -151,13 +166,14 @@ void Replica::ApplyAssignment(const std::set<ObjectKey>& demand) {
     const TaskAssignment* found = FindOrNull(assignment_.tasks, step);
     const TaskAssignment& assignment = found != nullptr ? *found : no_assignment;
     const Reduction* reduction = FindOrNull(reductions_, step);
-    work.training.SetAssignment(assignment, reduction != nullptr && reduction->IsComplete(),
-                                demand);
+    work.training.SetAssignment(assignment, reduction != nullptr && reduction->IsComplete(), demand,
+                                CountStorableMessages() / 4);
     work.validation.SetAssignment(assignment, demand);
   }
 }
 
 void Replica::AddRequests(ObjectSources& requests) const {
+  divided_updates_.AddRequests(requests);
   for (const auto& [step, assignment] : assignment_.tasks) {
     codecs_.AddRequests(step, assignment.codec_source, requests);
   }
@@ -166,14 +182,18 @@ void Replica::AddRequests(ObjectSources& requests) const {
     work.validation.AddRequests(requests);
   }
   for (const auto& [step, assignment] : assignment_.reductions) {
+    if (step > admitted_step_ && !memory_.may_run_ahead) break;
     reductions_.at(step).AddRequests(states_.FindForTasks(step) != nullptr, requests);
   }
 }
 
+bool Replica::NeedsLoad() const {
+  return assignment_.load && states_.NeedsLoad(assignment_.load->info.step, assignment_.base_step);
+}
+
 std::optional<ComputeJob> Replica::CreateLoadJob() {
-  if (!assignment_.load) return std::nullopt;
+  if (!NeedsLoad() || !is_load_admitted_) return std::nullopt;
   const Step step = assignment_.load->info.step;
-  if (!states_.NeedsLoad(step, assignment_.base_step)) return std::nullopt;
   if (step == Step(0)) return states_.CreateLoadJob({}, step);
   const SharedBytes bytes = fetcher_.Fetch(*assignment_.load, context_.engine->GetStateSizeBytes());
   if (bytes.empty()) return std::nullopt;
@@ -190,16 +210,48 @@ std::optional<ComputeJob> Replica::CreateReductionJob(const std::set<ObjectKey>&
       return job;
     }
   }
+  return CreateUpdateJob();
+}
+
+// A segmented update holds a further state while it waits, so it begins only with spare memory.
+std::optional<ComputeJob> Replica::SelectUpdateJob(Step step, Reduction& reduction,
+                                                   bool is_standby) {
+  const bool is_complete = reduction.IsComplete();
+  if (!segmented_update_.IsInProgress() && divided_updates_.IsDivided(step)) {
+    return is_complete ? std::optional(divided_updates_.CreateUpdateJob(reduction)) : std::nullopt;
+  }
+  const bool may_begin = memory_.may_run_ahead && (is_standby || !is_complete);
+  if (segmented_update_.IsInProgress() || (may_begin && segmented_update_.IsApplicable())) {
+    return segmented_update_.CreateJob(reduction, /*applies_one_segment=*/is_standby);
+  }
+  return is_complete ? std::optional(states_.CreateUpdateJob(reduction)) : std::nullopt;
+}
+
+std::optional<ComputeJob> Replica::CreateUpdateJob() {
   const std::optional<Step> newest_step = states_.GetNewestStep();
   if (!newest_step || *newest_step >= assignment_.base_step + kMaxUncommittedSteps)
     return std::nullopt;
   const Step step = *newest_step + 1;
+  if (step > oldest_unfinished_step_ && !memory_.may_run_ahead &&
+      !segmented_update_.IsInProgress()) {
+    return std::nullopt;
+  }
   Reduction* next = FindOrNull(reductions_, step);
-  if (next == nullptr || !next->IsComplete()) return std::nullopt;
-  if (runner_.FindFailedUpdate(context_.stage)) return std::nullopt;
-  ComputeJob job = states_.CreateUpdateJob(*next);
+  const bool is_standby = context_.node.standby_stages.contains(context_.stage);
+  if (next == nullptr || runner_.FindFailedUpdate(context_.stage)) return std::nullopt;
+  std::optional<ComputeJob> selected_job = SelectUpdateJob(step, *next, is_standby);
+  if (!selected_job) return std::nullopt;
+  ComputeJob& job = *selected_job;
   job.priority = {step, JobRank::kUpdate, context_.stage.value()};
-  // No stage waits for a standby's update, so it lets the next step's first microbatches pass.
+  // A takeover needs only the total, so a standby uses idle time until its totals accumulate.
+  if (is_standby) {
+    const Reduction* later = FindOrNull(reductions_, step + 1);
+    const bool is_late = later != nullptr && later->IsComplete();
+    job.priority = {step + (is_late ? 0 : 2 * kMaxUncommittedSteps), JobRank::kAudit};
+    job.is_preemptible = job.label.update_part != UpdatePart::kNone;
+    return job;
+  }
+  // No stage waits for a replica without work, so it lets the next step's first microbatches pass.
   // A dispute does wait for it, while refusals can repeat those microbatches without end.
   if (deferred_step_ != step) {
     deferred_step_ = step;
@@ -215,12 +267,13 @@ std::optional<ComputeJob> Replica::CreateReductionJob(const std::set<ObjectKey>&
 // An earlier step never waits for the slots that a later one occupies.
 std::optional<ComputeJob> Replica::CreateTaskJob(size_t budget_bytes) {
   auto free_slot_count =
-      static_cast<int>(std::clamp<size_t>(budget_bytes / activation_size_bytes_, 1, INT_MAX));
+      static_cast<int>(std::clamp<size_t>(budget_bytes / sizes_.activation_bytes, 1, INT_MAX));
   for (auto& [step, work] : steps_) {
     free_slot_count -= work.training.CountStoredActivations();
     if (const StatePtr state = states_.Find(step)) {
       if (std::optional<ComputeJob> job = work.validation.CreateJob(state)) return job;
     }
+    if (step > admitted_step_) break;
     if (const StatePtr state = states_.FindForTasks(step)) {
       if (std::optional<ComputeJob> job = work.training.CreateJob(
               state, free_slot_count, runner_.EstimateCosts(context_.stage))) {
@@ -240,10 +293,13 @@ void Replica::ObserveReplicaCount(size_t replica_count) {
 }
 
 void Replica::UpdateReplica(const std::set<ObjectKey>& demand,
-                            CheckpointManager& checkpoint_manager) {
+                            CheckpointManager& checkpoint_manager, const MemoryStatus& memory) {
   states_.SaveAll(checkpoint_manager);
   if (!runner_.IsBusy()) DropUnneeded();
+  AdmitWork(memory);
   ApplyAssignment(demand);
+  segmented_update_.DropIfStale(
+      FindOrNull(reductions_, states_.GetNewestStep().value_or(Step(0)) + 1));
   load_job_ = CreateLoadJob();
 }
 
@@ -253,24 +309,26 @@ std::optional<ComputeJob> Replica::CreateJob(const std::set<ObjectKey>& demand,
   if (!job) {
     job = CreateReductionJob(demand);
     KeepMoreUrgentJob(codecs_.CreateJob(), job);
+    if (!runner_.FindFailedUpdate(context_.stage)) {
+      KeepMoreUrgentJob(divided_updates_.CreateAuditJob(), job);
+    }
     KeepMoreUrgentJob(CreateTaskJob(activation_budget_bytes), job);
   }
+  return PrepareJob(std::move(job));
+}
+
+std::optional<ComputeJob> Replica::PrepareJob(std::optional<ComputeJob> job) const {
   const std::optional<JobFailure>& failure = context_.node.job_failure;
   if (!job || (failure && failure->stage == context_.stage && job->label.step >= failure->step)) {
     return std::nullopt;
   }
   job->label.stage = context_.stage;
+  job->memory_bytes = EstimateJobBytes(*job);
   const RunDefinition& definition = *context_.node.options.definition;
   job->max_duration =
       Duration(context_.engine->GetStateSizeBytes() / kMinByteRowsPerUs *
                (definition.GetTokensPerMicrobatch() + definition.model.hidden_size));
   return job;
-}
-
-size_t Replica::EstimateActivationBytes() const {
-  int count = 1;
-  for (const auto& [step, work] : steps_) count = std::max(count, work.training.GetAssignedCount());
-  return count * activation_size_bytes_;
 }
 
 bool Replica::LacksInitialWeights() const {
@@ -292,6 +350,9 @@ RemainingWork Replica::EstimateRemainingWork(Step step) const {
 
 void Replica::AddToInventory(Inventory& inventory) const {
   inventory.states = states_.ListHeld();
+  for (HeldState& held : inventory.states) {
+    held.is_audit_pending = divided_updates_.IsAuditPending(held.info.step);
+  }
   inventory.solo_agreed_step = solo_agreed_step_;
   for (const auto& [step, reduction] : reductions_) {
     if (reduction.IsComplete()) inventory.totals[step] = reduction.GetPlanVersion();

@@ -1,5 +1,6 @@
 #include "protocol/replica/replica_set.h"
 
+#include "protocol/membership/withdrawal.h"
 #include "protocol/storage/state_reader.h"
 
 namespace farpipe {
@@ -10,6 +11,26 @@ constexpr Duration kResumeDelay = seconds(3);
 
 bool IsMessage(const ObjectKey& key) {
   return key.kind == ObjectKind::kActivation || key.kind == ObjectKind::kGradient;
+}
+
+bool HostsHomeStage(const Context& context) {
+  return context.options.has_home_stage && !context.is_withdrawn && !context.is_reserve;
+}
+
+// Returns 1 only if the stage has one replica, and no worker that has left it is to return. The
+// loss of most replicas can make a reserve unreachable for a moment, so such a one counts too.
+size_t CountExpectedReplicas(const Membership& membership, Stage stage) {
+  const size_t replica_count = membership.ListReplicas(stage).size();
+  if (replica_count != 1) return replica_count;
+  const auto is_reserve = [&](const WorkerInfo* worker) {
+    return worker->is_reserve && worker->stage == stage;
+  };
+  const auto is_returning = [&](const WorkerInfo* worker) {
+    return (worker->is_reserve || worker->is_lagging) && worker->has_home_stage &&
+           worker->stage == stage && !ContainsValue(worker->hosted_stages, stage);
+  };
+  return replica_count + std::ranges::count_if(membership.ListReachable(), is_returning) +
+         std::ranges::count_if(membership.ListUnreachable(), is_reserve);
 }
 
 }  // namespace
@@ -36,6 +57,7 @@ ReplicaSet::ReplicaSet(Context& context, Overlay& overlay, const Disk& disk, Led
 void ReplicaSet::AddReplica(Stage stage) {
   replicas_.try_emplace(stage, context_, stage, receiver_, fetcher_, ledger_, runner_);
   context_.hosted_stages.insert(stage);
+  context_.standby_stages.erase(stage);
 }
 
 Replica* ReplicaSet::FindConsumer(const ObjectKey& key) {
@@ -118,7 +140,7 @@ void ReplicaSet::HandleJobFailure() {
   if (!runner_.IsBusy()) dropped_replicas_.clear();
   if (failure_handler_.ObserveFailure()) hosting_assignment_.Erase(coordinator_name_);
   if (!context_.job_failure) {
-    if (context_.options.has_home_stage) AddReplica(context_.options.stage);
+    if (HostsHomeStage(context_)) AddReplica(context_.options.stage);
     return;
   }
   const HostingAssignment* assignment = FindHostingAssignment();
@@ -131,8 +153,7 @@ void ReplicaSet::HandleJobFailure() {
                                   ledger_.GetAgreedStep());
 }
 
-// The coordinator gives no worker with a home stage a stage that has no replica, because each side
-// of a partition would then replay the other's stages.
+// A restart need not wait for a takeover to bring back a stage that only this worker hosted.
 void ReplicaSet::ResumeGuestStages() {
   const NodeOptions& options = context_.options;
   std::erase_if(context_.resumed_stages, [&](Stage stage) {
@@ -152,8 +173,21 @@ void ReplicaSet::ResumeGuestStages() {
 void ReplicaSet::ApplyHostingAssignment() {
   const HostingAssignment* assignment = FindHostingAssignment();
   leaving_stages_.clear();
-  if (assignment != nullptr) UpdateSlowCpu(assignment->has_slow_cpu);
-  if (assignment == nullptr || assignment->stages == context_.hosted_stages) return;
+  if (assignment != nullptr) {
+    UpdateSlowCpu(assignment->has_slow_cpu);
+    context_.is_reserve = assignment->is_reserve && context_.options.has_home_stage;
+  }
+  // A stage on one machine waits for its reserves, so they return without the coordinator.
+  if (context_.is_reserve && !CanOthersAudit(context_, membership_, context_.options.stage)) {
+    context_.is_reserve = false;
+    if (HostsHomeStage(context_) && !context_.job_failure) AddReplica(context_.options.stage);
+  }
+  const HostingAssignment no_stages;
+  if (context_.is_withdrawn) assignment = &no_stages;
+  if (assignment == nullptr || (assignment->stages == context_.hosted_stages &&
+                                assignment->standby_stages == context_.standby_stages)) {
+    return;
+  }
   NodeOptions& options = context_.options;
   const auto lacks_replica = [&](Stage stage) {
     return std::ranges::none_of(membership_.ListReplicas(stage), [&](const WorkerInfo* replica) {
@@ -167,7 +201,7 @@ void ReplicaSet::ApplyHostingAssignment() {
   }
   for (const Stage stage : std::set(context_.hosted_stages)) {
     if (assignment->stages.contains(stage) || context_.resumed_stages.contains(stage) ||
-        (options.has_home_stage && stage == options.stage)) {
+        (stage == options.stage && HostsHomeStage(context_))) {
       continue;
     }
     // A job's completion refers to the replica that created it.
@@ -175,8 +209,17 @@ void ReplicaSet::ApplyHostingAssignment() {
       leaving_stages_.insert(stage);
       continue;
     }
-    replicas_.erase(stage);
     context_.hosted_stages.erase(stage);
+    context_.standby_stages.insert(stage);
+  }
+  // A stage that is dropped passes through the standbys, where it stays if that is ordered.
+  for (const Stage stage : std::set(context_.standby_stages)) {
+    if (assignment->stages.contains(stage)) {
+      AddReplica(stage);
+    } else if (!assignment->standby_stages.contains(stage) && !runner_.IsBusy()) {
+      replicas_.erase(stage);
+      context_.standby_stages.erase(stage);
+    }
   }
   // If the memory does not suffice for all, a stage without any replica comes first.
   std::vector<Stage> stages(assignment->stages.begin(), assignment->stages.end());
@@ -186,13 +229,22 @@ void ReplicaSet::ApplyHostingAssignment() {
     if (context_.job_failure && context_.job_failure->AffectsStage(stage)) continue;
     if (stage > Stage(0) || options.dataset != nullptr) AddReplica(stage);
   }
-  if (!options.has_home_stage && !replicas_.empty() && !replicas_.contains(options.stage)) {
-    options.stage = replicas_.begin()->first;
+  for (const Stage stage : assignment->standby_stages) {
+    if (std::ssize(replicas_) >= options.max_stage_count) break;
+    if (replicas_.contains(stage) || (stage == Stage(0) && options.dataset == nullptr)) continue;
+    replicas_.try_emplace(stage, context_, stage, receiver_, fetcher_, ledger_, runner_);
+    context_.standby_stages.insert(stage);
+  }
+  const std::set<Stage>& hosted_stages = context_.hosted_stages;
+  if (!options.has_home_stage && !hosted_stages.empty() && !hosted_stages.contains(options.stage)) {
+    options.stage = *hosted_stages.begin();
   }
 }
 
 void ReplicaSet::ApplyAssignment(Stage stage, Replica& replica) {
-  replica.ObserveReplicaCount(membership_.ListReplicas(stage).size());
+  if (context_.hosted_stages.contains(stage)) {
+    replica.ObserveReplicaCount(CountExpectedReplicas(membership_, stage));
+  }
   const Assignment* assignment = FindAssignment(stage);
   if (assignment == nullptr) return;
   replica.SetAssignment(*assignment);
@@ -256,25 +308,27 @@ bool ReplicaSet::ServeLocalRequests(ObjectSources& requests, std::set<ObjectKey>
 
 // A job that must run alone waits for the running tasks, and no further task overtakes it.
 void ReplicaSet::StartJobs(const std::set<ObjectKey>& demand) {
-  double total_bytes = 0;
-  for (const auto& [stage, replica] : replicas_) {
-    total_bytes += static_cast<double>(replica.EstimateActivationBytes());
-  }
-  const NodeOptions& options = context_.options;
-  const double budget_bytes =
-      std::max(static_cast<double>(options.min_activation_bytes),
-               static_cast<double>(options.memory_bytes) -
-                   static_cast<double>(replicas_.size() * options.replica_bytes));
   while (runner_.CanStartTask()) {
-    std::optional<ComputeJob> job;
-    for (auto& [stage, replica] : replicas_) {
-      const double part = static_cast<double>(replica.EstimateActivationBytes()) / total_bytes;
-      KeepMoreUrgentJob(replica.CreateJob(demand, static_cast<size_t>(part * budget_bytes)), job);
-    }
-    if (!job || (!job->task && runner_.IsBusy())) return;
+    std::optional<ComputeJob> job = memory_.SelectJob(demand);
+    if (memory_.is_exhausted()) CloseStaleTransfers();
+    if (!job || !runner_.CanStart(*job)) return;
     exchange_timer_.OnJobStarted(job->label, context_.now);
     runner_.Start(std::move(*job));
   }
+}
+
+// A transfer keeps its total or state in memory after the replica has dropped it, unless the disk
+// has the state. Its receiver then starts again from a newer state. Shared files have step 0.
+void ReplicaSet::CloseStaleTransfers() {
+  sender_.CloseObjects([&](const ObjectKey& key) {
+    if (key.kind == ObjectKind::kSum) {
+      const Replica* replica = FindOrNull(replicas_, key.stage);
+      return replica == nullptr || !replica->HoldsSums(key.step);
+    }
+    if (key.kind == ObjectKind::kDirection) return FindObject(key).first.empty();
+    return key.digest && key.step > Step(0) && FindObject(key).first.empty() &&
+           (!disk_.GetError().empty() || !checkpoint_manager_.HasFile(*key.digest));
+  });
 }
 
 void ReplicaSet::SaveOrderedCopies() {
@@ -283,6 +337,8 @@ void ReplicaSet::SaveOrderedCopies() {
       if (copies.retention && replicas_.empty() && copies.epoch == context_.epoch) {
         checkpoint_manager_.SetRetentionLimits(*copies.retention);
       }
+      // A leader's order may be from before this worker restarted.
+      if (context_.options.is_paused) return;
       for (const StateSource& source : copies.states) {
         if (ContainsValue(copies.optional_steps, source.info.step) &&
             !checkpoint_manager_.ReserveSnapshotSpace(copies.stage)) {
@@ -322,6 +378,9 @@ Progress ReplicaSet::GetProgress(Stage stage) const {
 }
 
 bool ReplicaSet::UpdateReplicas() {
+  // A process that never completes the transfer of its state starts no job. RecordCompletions
+  // undoes this for a stable process.
+  context_.is_first_microbatch_pending |= fetcher_.IsFetching();
   runner_.RecordCompletions();
   HandleJobFailure();
   if (epoch_ != context_.epoch) {
@@ -344,13 +403,16 @@ bool ReplicaSet::UpdateReplicas() {
   ObjectSources requests;
   for (auto& [stage, replica] : replicas_) {
     ApplyAssignment(stage, replica);
-    replica.UpdateReplica(demand, checkpoint_manager_);
+    replica.UpdateReplica(demand, checkpoint_manager_, memory_.MeasureStatus());
     replica.AddRequests(requests);
   }
-  context_.lacks_initial_weights = std::ranges::any_of(
-      replicas_, [](const auto& entry) { return entry.second.LacksInitialWeights(); });
+  context_.lacks_initial_weights = std::ranges::any_of(context_.hosted_stages, [&](Stage stage) {
+    return replicas_.at(stage).LacksInitialWeights();
+  });
   // New local demand reaches its producer in the next round.
   context_.has_completion |= ServeLocalRequests(requests, demand);
+  memory_.EvictMessages();
+  memory_.SetRequests(requests);
   StartJobs(demand);
   SaveOrderedCopies();
   shared_files_.ContinueCopy(fetcher_);

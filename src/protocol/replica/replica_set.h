@@ -6,6 +6,7 @@
 #include "protocol/inbox.h"
 #include "protocol/replica/exchange_timer.h"
 #include "protocol/replica/failure_handler.h"
+#include "protocol/replica/memory_budget.h"
 #include "protocol/replica/replica.h"
 #include "protocol/storage/checkpoint_loader.h"
 #include "protocol/storage/file_replicator.h"
@@ -68,6 +69,7 @@ class ReplicaSet {
   // yet to `demand`. Returns whether that changed anything.
   bool ServeLocalRequests(ObjectSources& requests, std::set<ObjectKey>& demand);
   void StartJobs(const std::set<ObjectKey>& demand);
+  void CloseStaleTransfers();
   void SaveOrderedCopies();
 
   Context& context_;
@@ -83,6 +85,7 @@ class ReplicaSet {
   ObjectReceiver receiver_;
   JobRunner runner_;
   std::map<Stage, Replica> replicas_;
+  MemoryBudget memory_{context_, runner_, replicas_};
   // Dropped after a JobFailure, and kept while the completion of a job may refer to them.
   std::vector<std::map<Stage, Replica>::node_type> dropped_replicas_;
   FailureHandler failure_handler_{context_, membership_};

@@ -38,6 +38,13 @@ void SpeedEstimator::AddJob(JobKind kind, double duration_us) {
   }
 }
 
+void SpeedEstimator::ForgetSamples() {
+  sample_.clear();
+  sample_total_ = {};
+  measured_us_ = 0;
+  slowdowns_.clear();
+}
+
 void SpeedEstimator::UpdateSlowdown() {
   const double median = ComputeLowerMedian(slowdowns_);
   const bool is_slower = slowdowns_.back() > median;

@@ -20,6 +20,8 @@ class SpeedEstimator {
   explicit SpeedEstimator(int min_sample_job_count) : min_sample_job_count_(min_sample_job_count) {}
 
   void AddJob(JobKind kind, double duration_us);
+  // Lets the next jobs replace the slowdown, after a time without any.
+  void ForgetSamples();
   // Empty until a job of `kind` has run.
   std::optional<double> FindBaselineUs(JobKind kind) const;
   double GetSlowdown() const { return slowdown_; }

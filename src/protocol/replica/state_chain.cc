@@ -2,9 +2,15 @@
 
 namespace farpipe {
 
-void StateChain::DropUnneeded(Step base_step) {
+UpdateInputs UpdateSources::DescribeInputs(const StageState& result) const {
+  return {MergeProvenances(total), ComputeDigest(feedback.span()),
+          ComputeDigest(GetFeedbackBytes(parent).span()), GetTotalDigest(result)};
+}
+
+void StateChain::DropUnneeded(Step base_step, bool keeps_parent) {
+  const Step first_step = keeps_parent && GetNewestStep() == base_step ? base_step - 1 : base_step;
   states_.erase(states_.upper_bound(base_step + kMaxUncommittedSteps), states_.end());
-  while (states_.size() > 1 && states_.begin()->first < base_step) states_.erase(states_.begin());
+  while (states_.size() > 1 && states_.begin()->first < first_step) states_.erase(states_.begin());
 }
 
 void StateChain::DropUncommitted(const Ledger& ledger) {
@@ -55,25 +61,37 @@ ComputeJob StateChain::CreateLoadJob(const SharedBytes& bytes, Step step) {
   return {.label = {"load", step}, .run = run};
 }
 
+UpdateSources StateChain::GetUpdateSources(const Reduction& reduction) const {
+  return {states_.rbegin()->second.state, reduction.GetTotal(), reduction.GetFeedback()};
+}
+
+void StateChain::AddUpdatedState(const StatePtr& state, const UpdateSources& sources,
+                                 std::optional<UpdateInputs> inputs) {
+  const StateInfo& info = GetStateInfo(*state);
+  Event event{
+      .kind = EventKind::kUpdate, .stage = info.stage, .step = info.step, .digest = info.digest};
+  for (const auto& [key, bytes] : sources.total) {
+    if (key.shard.HasScalars()) event.parts.push_back(key.microbatches);
+  }
+  context_.node.RecordEvent(std::move(event));
+  Add(state, std::move(inputs));
+}
+
+void StateChain::SetOwnResult(const StatePtr& state, const StateInfo& own_result,
+                              const UpdateInputs& inputs) {
+  Entry* entry = FindOrNull(states_, own_result.step);
+  if (entry == nullptr || entry->state != state) return;
+  entry->inputs = inputs;
+  if (own_result.digest != GetStateInfo(*state).digest) entry->own_result = own_result;
+}
+
 ComputeJob StateChain::CreateUpdateJob(Reduction& reduction) {
-  const auto run = [this, engine = context_.engine, parent = states_.rbegin()->second.state,
-                    total = reduction.GetTotal(),
-                    feedback = reduction.GetFeedback()](ThreadPool& pool) -> Completion {
-    const StatePtr state = engine->ApplyUpdate(parent, ListSumBytes(total), feedback, pool);
-    return [this, state, total,
-            inputs = UpdateInputs{MergeProvenances(total), ComputeDigest(feedback.span()),
-                                  ComputeDigest(GetFeedbackBytes(parent).span()),
-                                  GetTotalDigest(*state)}] {
-      const StateInfo& info = GetStateInfo(*state);
-      Event event{.kind = EventKind::kUpdate,
-                  .stage = info.stage,
-                  .step = info.step,
-                  .digest = info.digest};
-      for (const auto& [key, bytes] : total) {
-        if (key.shard.index == 0) event.parts.push_back(key.microbatches);
-      }
-      context_.node.RecordEvent(std::move(event));
-      Add(state, inputs);
+  const auto run = [this, engine = context_.engine,
+                    sources = GetUpdateSources(reduction)](ThreadPool& pool) -> Completion {
+    const StatePtr state =
+        engine->ApplyUpdate(sources.parent, ListSumBytes(sources.total), sources.feedback, pool);
+    return [this, state, sources, inputs = sources.DescribeInputs(*state)] {
+      AddUpdatedState(state, sources, inputs);
     };
   };
   const auto on_failure = [&reduction](bool was_refused) {
@@ -92,7 +110,9 @@ std::vector<HeldState> StateChain::ListHeld() const {
   std::vector<HeldState> held;
   held.reserve(states_.size());
   for (const auto& [step, entry] : states_) {
-    held.push_back({GetStateInfo(*entry.state), entry.inputs});
+    held.push_back({.info = GetStateInfo(*entry.state),
+                    .inputs = entry.inputs,
+                    .own_result = entry.own_result});
   }
   return held;
 }

@@ -1,6 +1,7 @@
 #include "protocol/replica/step_tasks.h"
 
 #include "protocol/commit/provenance.h"
+#include "protocol/replica/memory_limits.h"
 
 namespace farpipe {
 
@@ -8,8 +9,8 @@ namespace farpipe {
 // It always holds the first unfinished microbatch, so the lowest of all stages can always proceed.
 std::vector<Microbatch> StepTasks::ListWindow() const {
   const Context& node = context_.node;
-  const int size = window_size_.GetSize(
-      std::max(node.options.thresholds.min_window_microbatches, 4 * node.GetStageCount()));
+  const int min_size = GetMinWindowSize(node.options.thresholds, node.GetStageCount());
+  const int size = std::min(window_size_.GetSize(min_size), max_window_size_);
   std::vector<Microbatch> window = assigned_.ListMembersExcept(summed_, size);
   if (std::ssize(window) < size) return window;
   const int64_t stride =
@@ -20,9 +21,12 @@ std::vector<Microbatch> StepTasks::ListWindow() const {
 }
 
 // Another stage may ask for a message that was lost with its receiver, or refused. The previous
-// stage's requests also extend the window to its own, which the last stage cannot measure.
+// stage's requests also extend the window to its own, which the last stage cannot measure. The
+// lowest microbatch of each kind of message always gets an item, so a full window cannot deadlock.
 void StepTasks::AddDemandedItems(const TaskAssignment& assignment,
                                  const std::set<ObjectKey>& demand) {
+  int gradient_count = 0;
+  int activation_count = 0;
   for (auto key = demand.lower_bound({step_}); key != demand.end() && key->step == step_; ++key) {
     const Microbatch microbatch = key->microbatch;
     const bool is_gradient =
@@ -31,7 +35,8 @@ void StepTasks::AddDemandedItems(const TaskAssignment& assignment,
         key->kind == ObjectKind::kActivation && key->stage == context_.GetOutputBoundary();
     const bool is_unfinished = contributes_ && !summed_.Contains(microbatch);
     if (!(is_gradient || (is_activation && !is_unfinished)) || !assigned_.Contains(microbatch) ||
-        !FindObject(*key).empty()) {
+        !FindObject(*key).empty() ||
+        ++(is_gradient ? gradient_count : activation_count) > max_window_size_) {
       continue;
     }
     // Gradients sort first, and their goal includes the activation.
@@ -41,7 +46,10 @@ void StepTasks::AddDemandedItems(const TaskAssignment& assignment,
 }
 
 void StepTasks::SetAssignment(const TaskAssignment& assignment, bool has_total,
-                              const std::set<ObjectKey>& demand) {
+                              const std::set<ObjectKey>& demand, int max_window_size) {
+  const Context& node = context_.node;
+  max_window_size_ =
+      std::max(max_window_size, GetMinWindowSize(node.options.thresholds, node.GetStageCount()));
   contributes_ = assignment.contribute && !has_total;
   if (has_total && !HasRunningTask()) sum_.reset();
   is_restart_pending_ = false;
@@ -63,8 +71,10 @@ void StepTasks::SetAssignment(const TaskAssignment& assignment, bool has_total,
   }
   for (auto& [microbatch, item] : items_) item.work = &work_[microbatch];
   for (const auto& [microbatch, item] : previous_items) {
-    if (!items_.contains(microbatch) && !item.work->start_time && item.work->input.empty() &&
-        item.work->output_gradient.empty()) {
+    if (items_.contains(microbatch)) continue;
+    if (item.work->start_time || !item.work->input.empty() || !item.work->output_gradient.empty()) {
+      finished_.push_back(microbatch);
+    } else {
       work_.erase(microbatch);
     }
   }
@@ -232,10 +242,16 @@ std::optional<ComputeJob> StepTasks::CreateJob(const StatePtr& state, int free_s
     }
   }
   if (rank == JobRank::kBlocked) return std::nullopt;
+  return CreateTaskJob(microbatch, rank, state, *codec);
+}
+
+// Only a forward task needs `state` and `codec`.
+ComputeJob StepTasks::CreateTaskJob(Microbatch microbatch, JobRank rank, const StatePtr& state,
+                                    const CodecPtr& codec) {
   const auto& [route, goal, work] = items_.at(microbatch);
   ComputeJob job;
   if (work->activations == nullptr || goal == Goal::kForward) {
-    job = CreateForwardJob(state, *codec, microbatch,
+    job = CreateForwardJob(state, codec, microbatch,
                            goal != Goal::kForward && rank != JobRank::kForwardUnstored);
   } else {
     job = work->backward_done ? CreateWeightGradientJob(microbatch, goal)
@@ -245,6 +261,53 @@ std::optional<ComputeJob> StepTasks::CreateJob(const StatePtr& state, int free_s
   job.priority = {step_, rank,
                   rank == JobRank::kWeightGradient ? context_.stage.value() : microbatch.value()};
   return job;
+}
+
+std::optional<ComputeJob> StepTasks::CreateFinishingJob() {
+  if (is_restart_pending_) return std::nullopt;
+  std::optional<Microbatch> selected;
+  for (const Microbatch microbatch : active_) {
+    const WorkItem* item = FindOrNull(items_, microbatch);
+    if (item == nullptr || item->goal == Goal::kForward || item->work->activations == nullptr)
+      continue;
+    if (item->work->backward_done)
+      return CreateTaskJob(microbatch, JobRank::kFeedsPipeline, {}, {});
+    if (!selected && HasGradient(*item->work)) selected = microbatch;
+  }
+  if (!selected) return std::nullopt;
+  return CreateTaskJob(*selected, JobRank::kBackward, {}, {});
+}
+
+bool StepTasks::EvictActivations() {
+  const auto last = std::find_if(active_.rbegin(), active_.rend(), [&](Microbatch microbatch) {
+    const Work& work = work_.at(microbatch);
+    return !work.backward_done && !HasGradient(work);
+  });
+  if (last == active_.rend()) return false;
+  work_.at(*last).activations.reset();
+  active_.erase(std::prev(last.base()));
+  return true;
+}
+
+// The neighbours subscribe before a message exists, so only a fault makes them ask again.
+int StepTasks::EvictMessages(int max_count) {
+  for (; std::ssize(finished_) > max_count; finished_.pop_front()) {
+    const Microbatch microbatch = finished_.front();
+    Work* work = FindOrNull(work_, microbatch);
+    if (work == nullptr || items_.contains(microbatch) || results_.contains(microbatch)) continue;
+    // A task that outlasts its item may still make it the sample, whose auditor needs its inputs.
+    if (active_.contains(microbatch)) continue;
+    work->input = work->output = work->output_gradient = work->input_gradient = {};
+  }
+  return static_cast<int>(finished_.size());
+}
+
+size_t StepTasks::ModelUsedBytes(const MemorySizes& sizes) const {
+  const size_t stored_count = std::ranges::count_if(
+      active_, [&](Microbatch microbatch) { return work_.at(microbatch).activations != nullptr; });
+  return stored_count * sizes.activation_bytes + finished_.size() * sizes.message_bytes +
+         (sum_ != nullptr ? sizes.sum_bytes : 0) +
+         (sum_ != nullptr || !active_.empty() ? sizes.packed_weight_bytes : 0);
 }
 
 RemainingWork StepTasks::EstimateRemainingWork(const TaskCosts& costs) const {

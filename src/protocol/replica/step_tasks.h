@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <map>
 #include <memory>
 #include <optional>
@@ -20,15 +21,17 @@ struct RemainingWork {
 };
 
 // One replica's microbatches of one step. It keeps every message that it has received or produced
-// until the step commits, and computes whatever its assignments or its subscribers lack.
+// until the step commits or memory is short, and computes whatever its assignments or its
+// subscribers lack.
 class StepTasks {
  public:
   StepTasks(ReplicaContext& context, CodecCache& codecs, Step step)
       : context_(context), codecs_(codecs), step_(step) {}
 
-  // `demand` holds the objects that subscribers are waiting for.
+  // `demand` holds the objects that subscribers are waiting for. The messages of
+  // `max_window_size` unfinished microbatches fit in memory.
   void SetAssignment(const TaskAssignment& assignment, bool has_total,
-                     const std::set<ObjectKey>& demand);
+                     const std::set<ObjectKey>& demand, int max_window_size);
   void AddRequests(ObjectSources& requests) const;
   void OnObject(const ReceivedObject& object);
   SharedBytes FindObject(const ObjectKey& key);
@@ -39,6 +42,18 @@ class StepTasks {
   // `free_slot_count` more activations fit in the memory budget.
   std::optional<ComputeJob> CreateJob(const StatePtr& state, int free_slot_count,
                                       const TaskCosts& costs);
+  // Returns the next task of a stored microbatch that waits for no other stage. Requires that no
+  // task is running, as does EvictActivations.
+  std::optional<ComputeJob> CreateFinishingJob();
+  // Drops the last stored microbatch that waits for its gradient. Returns whether there was one.
+  bool EvictActivations();
+  // Drops the messages of the finished microbatches, except the newest `max_count` of them and
+  // those of audits. Returns how many remain.
+  int EvictMessages(int max_count);
+  // Whether it has yet to allocate its GradientSum.
+  bool LacksSum() const { return contributes_ && assigned_count_ > 0 && sum_ == nullptr; }
+  // See NodeOptions::modeled_sizes. A running job's buffers are in its reservation.
+  size_t ModelUsedBytes(const MemorySizes& sizes) const;
   // Includes those of running tasks.
   int CountStoredActivations() const { return static_cast<int>(active_.size()); }
   int GetAssignedCount() const { return assigned_count_; }
@@ -93,6 +108,8 @@ class StepTasks {
   bool NeedsMoreInFlight(const TaskCosts& costs) const;
   bool IsFilling() const;
   JobRank GetRank(const WorkItem& item, const RankInputs& inputs) const;
+  ComputeJob CreateTaskJob(Microbatch microbatch, JobRank rank, const StatePtr& state,
+                           const CodecPtr& codec);
   ComputeJob MarkRunning(ComputeJob job);
   ComputeJob CreateForwardJob(const StatePtr& state, const CodecPtr& codec, Microbatch microbatch,
                               bool stores);
@@ -106,6 +123,8 @@ class StepTasks {
   MicrobatchSet assigned_;
   int assigned_count_ = 0;
   bool contributes_ = false;
+  int max_window_size_ = 0;
+  std::deque<Microbatch> finished_;  // Those that have left `items_` with messages, oldest first.
   std::map<Microbatch, WorkItem> items_;  // Bounded, however many microbatches are assigned.
   std::set<Microbatch> active_;           // With stored activations or a running task.
   std::map<Microbatch, Work> work_;

@@ -20,6 +20,10 @@ constexpr int64_t kRefusalUs = int64_t{1} << 56;
 // 2^32 divided by the golden ratio.
 constexpr uint32_t kGoldenRatioStep = 0x9e3779b9;
 
+// A replica's finish time with one more microbatch, and the replica.
+using Candidate = std::pair<int64_t, int>;
+using CandidateQueue = std::priority_queue<Candidate, std::vector<Candidate>, std::greater<>>;
+
 int64_t EstimateRemainingUs(const ReplicaLoad& load, Microbatch microbatch) {
   const StepProgress* progress = load.progress;
   if (progress == nullptr) return load.costs.GetTotal();
@@ -46,8 +50,7 @@ std::vector<int64_t> EstimateFinishTimes(std::span<const ReplicaLoad> loads, con
 std::pair<std::vector<int>, int64_t> CountShares(std::span<const ReplicaLoad> loads,
                                                  std::span<const int> replicas,
                                                  std::span<const int64_t> finish_us, size_t count) {
-  using Candidate = std::pair<int64_t, int>;  // The finish time with one more, and the replica.
-  std::priority_queue<Candidate, std::vector<Candidate>, std::greater<>> candidates;
+  CandidateQueue candidates;
   for (const int replica : replicas) {
     candidates.emplace(finish_us[replica] + loads[replica].costs.GetTotal(), replica);
   }
@@ -227,9 +230,12 @@ void AssignUnowned(std::span<const ReplicaLoad> loads, std::span<const int> repl
 }
 
 void MoveWithinSite(std::span<const ReplicaLoad> loads, std::span<const int> replicas,
-                    Owners& owners) {
+                    bool needs_overload, Owners& owners) {
   if (replicas.size() < 2) return;
-  Mover mover(loads, replicas, owners);
+  std::vector<int> sources(replicas.begin(), replicas.end());
+  std::erase_if(sources,
+                [&](int replica) { return needs_overload && !loads[replica].is_overloaded; });
+  Mover mover(loads, sources, owners);
   for (int source = mover.FindSource(); source != kNoOwner; source = mover.FindSource()) {
     const int microbatch = *mover.FindMicrobatch(source, [](int) { return true; });
     if (!mover.TryMove(microbatch, mover.FindTarget(replicas), 0)) return;
@@ -262,6 +268,26 @@ void MoveAcrossSites(std::span<const ReplicaLoad> loads, std::span<const std::ve
     });
     if (!microbatch || !mover.TryMove(*microbatch, mover.FindTarget(targets), kSiteChangeUs))
       return;
+  }
+}
+
+void AssignSpareAuditors(std::span<const ReplicaLoad> loads, std::span<const int> replicas,
+                         const Owners& owners, int64_t max_duration_us, std::span<int> auditors) {
+  std::vector<bool> is_owner(loads.size());
+  for (const int owner : owners) is_owner[owner] = true;
+  CandidateQueue spares;
+  for (const int replica : replicas) {
+    const ReplicaLoad& load = loads[replica];
+    if (!is_owner[replica] && load.accepts_work && load.hosted_stages.size() == 1) {
+      spares.emplace(load.costs.GetTotal(), replica);
+    }
+  }
+  for (const int replica : replicas) {
+    if (!is_owner[replica] || spares.empty() || spares.top().first > max_duration_us) continue;
+    const auto [finish_us, spare] = spares.top();
+    spares.pop();
+    spares.emplace(finish_us + loads[spare].costs.GetTotal(), spare);
+    auditors[replica] = spare;
   }
 }
 

@@ -36,9 +36,9 @@ void AssignUnowned(std::span<const ReplicaLoad> loads, std::span<const int> repl
                    std::span<const int> microbatches, Owners& owners);
 
 // Moves microbatches off the last of `replicas` to finish, to others of them, while that is a gain.
-// Queued microbatches move first.
+// Queued microbatches move first. With `needs_overload`, they leave only overloaded replicas.
 void MoveWithinSite(std::span<const ReplicaLoad> loads, std::span<const int> replicas,
-                    Owners& owners);
+                    bool needs_overload, Owners& owners);
 
 // The same for the overloaded replicas of several `sites`, for a gain that outweighs the links.
 // `upstream_sites` has the index of the site that sends each microbatch's activation, or kNoSite. A
@@ -46,5 +46,10 @@ void MoveWithinSite(std::span<const ReplicaLoad> loads, std::span<const int> rep
 // without crossing a link. With `awaits_upstream`, it leaves that stage's site in no other way.
 void MoveAcrossSites(std::span<const ReplicaLoad> loads, std::span<const std::vector<int>> sites,
                      std::span<const int> upstream_sites, bool awaits_upstream, Owners& owners);
+
+// Sets `auditors`, by replica, for those of `replicas` that own a microbatch: each gets one that
+// owns none, whose tasks delay no microbatch, as far as those finish within `max_duration_us`.
+void AssignSpareAuditors(std::span<const ReplicaLoad> loads, std::span<const int> replicas,
+                         const Owners& owners, int64_t max_duration_us, std::span<int> auditors);
 
 }  // namespace farpipe

@@ -28,16 +28,18 @@ std::map<Microbatch, const ReplicaView*> ListSamples(const StepEvidence& evidenc
 }
 
 // Returns the replica that recomputes `sample` for `target`, or null. One that has begun continues.
-// Otherwise it is the nearest following one of the best rank: in the target's site, and not much
-// slower than the target, or it would delay its own next step.
-const ReplicaView* FindAuditor(const StageEvidence& evidence, const StageView& view, Step step,
-                               const ReplicaView& target, Microbatch sample,
+// Otherwise it is the plan's spare, or the nearest following one of the best rank: in the target's
+// site, and not much slower than the target, or it would delay its own next step.
+const ReplicaView* FindAuditor(const StageEvidence& evidence, const StageView& view,
+                               const StepPlan& plan, const ReplicaView& target, Microbatch sample,
                                const ResultsByWorker& results,
                                MicrobatchSet StepProgress::*started) {
+  const Step step = plan.step();
+  const ReplicaView* spare = plan.FindSpareAuditor(target);
   const bool has_one_machine = HasOneMachine(evidence);
   const size_t target_index = &target - view.replicas.data();
   const ReplicaView* best = nullptr;
-  std::tuple<bool, bool, bool, bool> best_rank;
+  std::tuple<bool, bool, bool, bool, bool> best_rank;
   for (size_t distance = 1; distance < view.replicas.size(); ++distance) {
     const ReplicaView& replica = view.replicas[(target_index + distance) % view.replicas.size()];
     const auto is_on_its_machine = [&](const auto& entry) {
@@ -48,9 +50,9 @@ const ReplicaView* FindAuditor(const StageEvidence& evidence, const StageView& v
     // Between two machines that disagree, a further worker of either is no third vote.
     if (!adds_machine && !has_one_machine) continue;
     const StepProgress* progress = replica.FindProgress(step);
-    const std::tuple rank(replica.worker_info->is_crash_looping,
+    const std::tuple rank(replica.worker_info->DelaysCommits(),
                           progress == nullptr || !(progress->*started).Contains(sample),
-                          replica.worker_info->site != target.worker_info->site,
+                          &replica != spare, replica.worker_info->site != target.worker_info->site,
                           2 * replica.costs.GetTotal() > 3 * target.costs.GetTotal());
     if (best == nullptr || rank < best_rank) {
       best = &replica;
@@ -84,7 +86,7 @@ bool AddAuditAssignment(const StageEvidence& evidence, const StageView& view, co
                             ? Route{target_name, target_name}
                             : *FindRoute(assignment[target_name].tasks[step].routes, sample);
     const ReplicaView* auditor = results.contains(target_name)
-                                     ? FindAuditor(evidence, view, step, target, sample, results,
+                                     ? FindAuditor(evidence, view, plan, target, sample, results,
                                                    &StepProgress::forward_started)
                                      : &target;
     if (auditor == nullptr) continue;
@@ -128,7 +130,7 @@ bool AddValidationAudits(const StageEvidence& evidence, const StageView& view, c
       if (options.is_next_stage_finished || is_disputed) assign_group(sender);
       if (has_enough_voters()) continue;
     }
-    if (const ReplicaView* auditor = FindAuditor(evidence, view, step, sender, group, voters,
+    if (const ReplicaView* auditor = FindAuditor(evidence, view, plan, sender, group, voters,
                                                  &StepProgress::validation_started)) {
       assign_group(*auditor);
     }

@@ -4,6 +4,8 @@
 #include <cmath>
 
 #include "base/median.h"
+#include "config/stage_flops.h"
+#include "protocol/scheduling/standby_planner.h"
 #include "stage/stage_context.h"
 
 namespace farpipe {
@@ -46,16 +48,12 @@ void FitStageWork(const Measurements& measurements, std::vector<StageWork>& stag
 
 }  // namespace
 
-double CountStageFlops(const RunDefinition& definition, int stage) {
-  const StageShape shape = definition.GetStageShape(Stage(stage));
-  // Per token: each layer's two causal products, and every matrix but the embedding.
-  size_t multiplication_count = shape.layer_count * shape.GetQuerySize() * shape.sequence_length;
-  for (const TensorSpec& tensor : ListTensors(shape)) {
-    if (tensor.role == TensorRole::kHiddenMatrix || tensor.role == TensorRole::kHead) {
-      multiplication_count += tensor.row_count * tensor.column_count;
-    }
+int64_t CountParameters(const RunDefinition& definition, Stage stage) {
+  size_t count = 0;
+  for (const TensorSpec& tensor : ListTensors(definition.GetStageShape(stage))) {
+    count += tensor.row_count * tensor.column_count;
   }
-  return 6 * static_cast<double>(multiplication_count) * definition.GetTokensPerMicrobatch();
+  return static_cast<int64_t>(count);
 }
 
 ClusterModel CreateClusterModel(const RunDefinition& definition, const RuntimeSettings& settings) {
@@ -73,14 +71,22 @@ ClusterModel CreateClusterModel(const RunDefinition& definition, const RuntimeSe
   return cluster;
 }
 
+void SetOutputLinkSeconds(const NodeOptions& options, ClusterModel& cluster) {
+  const std::vector<StageBytes> sizes = EstimateStageBytes(options);
+  for (size_t stage = 0; stage < sizes.size(); ++stage) {
+    for (const LinkConfig& link : options.links) {
+      cluster.stages[stage].output_link_seconds[std::minmax(link.sites[0], link.sites[1])] =
+          8e-6 * sizes[stage].activation_bytes / link.mbit_per_second;
+    }
+  }
+}
+
 std::vector<ExchangeSeconds> EstimateSumTransfers(const NodeOptions& options) {
   const RunDefinition& definition = *options.definition;
   std::vector<ExchangeSeconds> transfers(options.links.empty() ? 0 : definition.GetStageCount());
   for (int stage = 0; stage < std::ssize(transfers); ++stage) {
-    size_t bit_count = 0;
-    for (const TensorSpec& tensor : ListTensors(definition.GetStageShape(Stage(stage)))) {
-      bit_count += tensor.row_count * tensor.column_count * definition.optimizer.gradient_bits;
-    }
+    const int64_t bit_count =
+        CountParameters(definition, Stage(stage)) * definition.optimizer.gradient_bits;
     const double size_bits = options.sum_sizes_bytes.empty() ? static_cast<double>(bit_count)
                                                              : 8 * options.sum_sizes_bytes[stage];
     for (const LinkConfig& link : options.links) {

@@ -14,12 +14,15 @@ namespace farpipe {
 
 struct RunDefinition;
 
-// The multiplications and additions of one microbatch's forward and backward pass in the matrix
-// products of a stage's layers and head. Attention counts its causal half; the codec is excluded.
-double CountStageFlops(const RunDefinition& definition, int stage);
+int64_t CountParameters(const RunDefinition& definition, Stage stage);
+// Of a state: the weights in two precisions, and the optimizer's moments.
+inline constexpr double kStateBytesPerParameter = 10;
 
 // Returns a model without workers, whose unit of work is one operation.
 ClusterModel CreateClusterModel(const RunDefinition& definition, const RuntimeSettings& settings);
+
+// Sets StageWork::output_link_seconds.
+void SetOutputLinkSeconds(const NodeOptions& options, ClusterModel& cluster);
 
 // Returns, by stage, the least time for which a sum occupies each configured link. It is empty if
 // no link is configured.

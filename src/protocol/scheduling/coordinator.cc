@@ -7,6 +7,8 @@
 #include "base/median.h"
 #include "protocol/scheduling/auditor_hosting.h"
 #include "protocol/scheduling/cluster_model.h"
+#include "protocol/scheduling/contributor_selection.h"
+#include "protocol/scheduling/relay_sites.h"
 
 namespace farpipe {
 namespace {
@@ -22,6 +24,12 @@ constexpr double kLargeSpeedChangeFactor = 2.5;
 // Relative to the median worker. Below the first a worker loses its roles, until it has the second.
 constexpr double kSlowCpuSpeed = 0.25;
 constexpr double kRecoveredCpuSpeed = 0.4;
+// See WorkerModel::preference. A leader's rounds and a standby's updates interrupt its tasks. A
+// worker with a share has open connections, which a new one would have to start slowly.
+constexpr double kRolePreference = 0.6;
+constexpr double kContributorPreference = 1.15;
+// With this many microbatches per replica, a stage needs all of its replicas.
+constexpr int kMinThroughputBoundShare = 5;
 // Bounds the solver's input, whatever a report says.
 constexpr int64_t kMaxMeasuredUs = int64_t{1} << 38;
 
@@ -45,6 +53,17 @@ std::set<Stage> ListFailedStages(const Membership& membership) {
     for (const Stage stage : worker->hosted_stages) {
       if (!worker->CanCompute(stage)) stages.insert(stage);
     }
+  }
+  return stages;
+}
+
+// The stages of the workers that delay commits, including those from which they have withdrawn.
+std::set<Stage> ListDelayedStages(const Membership& membership) {
+  std::set<Stage> stages;
+  for (const WorkerInfo* worker : membership.ListReachable()) {
+    if (!worker->DelaysCommits() || worker->is_paused) continue;
+    stages.insert(worker->stage);
+    stages.insert(worker->hosted_stages.begin(), worker->hosted_stages.end());
   }
   return stages;
 }
@@ -74,6 +93,7 @@ bool UpdatePlannedValue(double value, double factor, double& planned_value) {
 // every step.
 double RateShares(const ClusterModel& cluster, const Hosting& hosting,
                   const MicrobatchCounts& counts) {
+  if (HasLargeStage(cluster, hosting)) return EstimateSharesSeconds(cluster, hosting, counts);
   const std::vector<double> seconds = ComputeStageSeconds(cluster, hosting, counts);
   return *std::max_element(seconds.begin(), seconds.end()) +
          std::accumulate(seconds.begin(), seconds.end(), 0.0) / static_cast<double>(seconds.size());
@@ -103,7 +123,9 @@ Coordinator::Coordinator(const Context& context, Overlay& overlay, const StageIn
       inboxes_(inboxes),
       empty_cluster_(CreateClusterModel(*context.options.definition, context.options.settings)),
       start_delay_(ComputeStartDelay(context.options)),
-      standby_selector_(EstimateSumTransfers(context.options)) {}
+      standby_selector_(EstimateSumTransfers(context.options)) {
+  SetOutputLinkSeconds(context.options, empty_cluster_);
+}
 
 Coordinator::Snapshot Coordinator::TakeSnapshot() const {
   const Membership& membership = overlay_.membership();
@@ -117,7 +139,7 @@ Coordinator::Snapshot Coordinator::TakeSnapshot() const {
   }
   for (const WorkerInfo* worker : membership.ListReachable()) {
     const bool is_omitted = has_every_stage &&
-                            (worker->has_slow_network || worker->is_crash_looping) &&
+                            (worker->has_slow_network || worker->DelaysCommits()) &&
                             membership.IsDispensable(*worker);
     if (!worker->ready || worker->is_paused || is_omitted || IsOutOfService(*worker)) continue;
     indices[worker->name] = snapshot.workers.size();
@@ -129,6 +151,7 @@ Coordinator::Snapshot Coordinator::TakeSnapshot() const {
          .max_stage_count = worker->max_stage_count});
     std::set<int>& hosted = snapshot.hosted.emplace_back();
     for (const Stage stage : worker->hosted_stages) hosted.insert(stage.value());
+    if (worker->is_reserve) hosted.insert(worker->stage.value());
   }
   snapshot.current.resize(indices.size());
   std::vector<std::map<int, ReplicaMeasurement>> measurements(indices.size());
@@ -158,6 +181,13 @@ Coordinator::Snapshot Coordinator::TakeSnapshot() const {
     if (stage == 0) snapshot.unstarted_step = times->unstarted_step;
   }
   FitClusterModel(measurements, snapshot.cluster);
+  PlanDetours(context_.options.links, context_.options.thresholds.min_direct_mbit_per_second,
+              snapshot.cluster);
+  if (snapshot.is_measured) {
+    snapshot.cluster.max_small_stage_host_count =
+        std::max<size_t>(context_.options.thresholds.max_small_stage_replicas,
+                         snapshot.cluster.microbatch_count / kMinThroughputBoundShare);
+  }
   // A worker that has fallen behind reports no times, often because it is slow.
   for (size_t worker = 0; worker < measurements.size(); ++worker) {
     const WorkerInfo& worker_info = *snapshot.workers[worker];
@@ -202,6 +232,16 @@ Hosting Coordinator::UpdateHosting(Snapshot& snapshot, Step agreed_step) {
                            hostings_[worker_info.name].planned_speed);
   }
   AddResumedStages(snapshot.cluster, snapshot.hosted, previous);
+  Hosting standbys;
+  for (const WorkerInfo* worker : snapshot.workers) {
+    standbys.push_back(standby_planner_.ListStages(*worker));
+  }
+  const Hosting with_remote_guests = previous;
+  const bool is_recovering = takeover_planner_.MoveStages(
+      {snapshot.workers, snapshot.current, standbys}, agreed_step, snapshot.cluster, previous);
+  remote_guest_planner_.RecordExchanges(snapshot.cluster, snapshot.exchanges, agreed_step);
+  remote_guest_planner_.AddGuests(with_remote_guests, standbys, snapshot.is_measured, agreed_step,
+                                  snapshot.cluster, previous);
   ++round_count_;
   for (size_t worker = 0; worker < previous.size(); ++worker) {
     std::map<int, int64_t>& rounds = hostings_.at(snapshot.workers[worker]->name).start_rounds;
@@ -216,9 +256,10 @@ Hosting Coordinator::UpdateHosting(Snapshot& snapshot, Step agreed_step) {
         UpdatePlannedValue(snapshot.cluster.stages[stage].microbatch_work, kLargeWorkChangeFactor,
                            planned_work_[stage]);
   }
-  Hosting ordered =
-      ChooseHosting(snapshot.cluster, previous,
-                    snapshot.is_measured && agreed_step > Step(0) && delay > Duration());
+  Hosting ordered = ChooseHosting(
+      snapshot.cluster, previous,
+      is_recovering || (snapshot.is_measured && agreed_step > Step(0) && delay > Duration()));
+  takeover_planner_.AddSecondMachines(snapshot.workers, snapshot.hosted, ordered);
   for (int stage = 0; stage < context_.GetStageCount(); ++stage) {
     const WorkerInfo* leader = overlay_.membership().FindLeader(Stage(stage));
     const StageTimes* times =
@@ -234,11 +275,11 @@ Hosting Coordinator::UpdateHosting(Snapshot& snapshot, Step agreed_step) {
     AddAuditorHosts(overlay_.membership().ListReplicas(stage), snapshot.workers, snapshot.hosted,
                     stage.value(), /*machine_count=*/2, ordered);
   }
-  // A replica in a crash loop never finishes an audit, so another machine must.
-  for (Stage stage; stage < Stage(context_.GetStageCount()); ++stage) {
+  // A replica that delays commits withdraws only once another machine can audit in its stead.
+  for (const Stage stage : ListDelayedStages(overlay_.membership())) {
     std::vector<const WorkerInfo*> replicas = overlay_.membership().ListReplicas(stage);
-    const auto is_crash_looping = [](const WorkerInfo* worker) { return worker->is_crash_looping; };
-    if (std::erase_if(replicas, is_crash_looping) == 0 || replicas.empty()) continue;
+    std::erase_if(replicas, std::mem_fn(&WorkerInfo::DelaysCommits));
+    if (replicas.empty()) continue;
     period.suspect_stages.insert(stage.value());
     AddAuditorHosts(replicas, snapshot.workers, snapshot.hosted, stage.value(), /*machine_count=*/2,
                     ordered);
@@ -256,6 +297,8 @@ Hosting Coordinator::UpdateHosting(Snapshot& snapshot, Step agreed_step) {
   std::set<int> unsettled_stages;
   for (size_t worker = 0; worker < ordered.size(); ++worker) {
     for (const int stage : ordered[worker]) {
+      if (snapshot.workers[worker]->is_reserve && snapshot.workers[worker]->stage == Stage(stage))
+        continue;
       if (!snapshot.current[worker].contains(stage)) unsettled_stages.insert(stage);
     }
   }
@@ -268,7 +311,10 @@ Hosting Coordinator::UpdateHosting(Snapshot& snapshot, Step agreed_step) {
         continue;
       }
       const Time surplus_time = surplus_times.try_emplace(stage, context_.now).first->second;
-      const bool is_due = context_.now >= surplus_time + delay && !unsettled_stages.contains(stage);
+      // While a relay site hosts a stage, it does not relay.
+      const bool is_relay = IsRelaySite(snapshot.cluster, snapshot.workers[worker]->site);
+      const bool is_due =
+          (is_relay || context_.now >= surplus_time + delay) && !unsettled_stages.contains(stage);
       if (is_due || agreed_step == Step(0)) continue;
       hosting.surplus_times[stage] = surplus_time;
       ordered[worker].insert(stage);
@@ -281,25 +327,89 @@ Hosting Coordinator::UpdateHosting(Snapshot& snapshot, Step agreed_step) {
   return ordered;
 }
 
+Hosting Coordinator::UpdateStandbys(const Snapshot& snapshot, const Hosting& ordered,
+                                    Step agreed_step) {
+  if (context_.options.settings.rebalance_delay_ms == 0) return Hosting(ordered.size());
+  const Membership& membership = overlay_.membership();
+  for (Stage stage; stage < Stage(context_.GetStageCount()); ++stage) {
+    const WorkerInfo* leader = membership.FindLeader(stage);
+    const StageTimes* times =
+        leader != nullptr ? inboxes_[stage.value()].times.Find(leader->name) : nullptr;
+    for (const WorkerInfo* standby : membership.ListStandbys(stage)) {
+      if (times != nullptr && ContainsValue(times->overrun_standbys, standby->name)) {
+        standby_planner_.RecordOverrun(leader->site, *standby, agreed_step);
+      }
+    }
+  }
+  Hosting standbys = standby_planner_.ChooseStandbys(snapshot.cluster,
+                                                     {snapshot.workers, snapshot.current, ordered},
+                                                     snapshot.is_measured, agreed_step);
+  remote_guest_planner_.KeepStandbys(snapshot.workers, snapshot.current, ordered, standbys);
+  // A worker that `snapshot` omits gets no other assignment, and has been replaced as a standby.
+  for (const WorkerInfo* worker : membership.ListReachable()) {
+    if (worker->standby_stages.empty() || hostings_.contains(worker->name) || worker->job_failure) {
+      continue;
+    }
+    overlay_.Publish(worker->name,
+                     HostingAssignment{{worker->hosted_stages.begin(), worker->hosted_stages.end()},
+                                       worker->has_slow_cpu});
+  }
+  return standbys;
+}
+
+void Coordinator::UpdateReserves(Snapshot& snapshot, const Hosting& ordered, Step agreed_step) {
+  std::set<std::string_view> leader_names;
+  std::set<std::string_view> contributor_names;
+  for (const StageShares& stage : shares_) {
+    if (const WorkerInfo* leader = overlay_.membership().FindLeader(stage.stage)) {
+      leader_names.insert(leader->name);
+    }
+    for (const Share& share : stage.shares) contributor_names.insert(share.worker);
+  }
+  const std::set<WorkerName> gateways = GatewayPool(context_, overlay_.membership()).ListGateways();
+  std::vector<bool> is_required;
+  for (size_t worker = 0; worker < snapshot.workers.size(); ++worker) {
+    const WorkerInfo& record = *snapshot.workers[worker];
+    const bool is_leader = leader_names.contains(record.name);
+    const bool is_contributor = contributor_names.contains(record.name);
+    const bool has_role = is_leader || gateways.contains(record.name) ||
+                          !record.standby_stages.empty() || record.name == context_.GetName();
+    snapshot.cluster.workers[worker].preference =
+        (has_role ? kRolePreference : 1) * (is_contributor ? kContributorPreference : 1);
+    is_required.push_back(is_leader || is_contributor);
+  }
+  reserve_planner_.ChooseReserves(
+      snapshot.cluster,
+      {snapshot.workers, snapshot.current, ordered, snapshot.measured_speeds, is_required},
+      snapshot.is_measured && context_.options.settings.rebalance_delay_ms > 0, agreed_step);
+}
+
 // Assignments are withdrawn by their expiry, so the last ones must be the final ones.
-void Coordinator::PublishHosting(const Snapshot& snapshot, const Hosting& ordered) {
+void Coordinator::PublishHosting(const Snapshot& snapshot, const Hosting& ordered,
+                                 const Hosting& standbys) {
   std::vector<double> speeds = snapshot.measured_speeds;
   std::erase(speeds, 0);
   const double median_speed = -ComputeLowerMedian(speeds, std::negate());
   for (size_t worker = 0; worker < ordered.size(); ++worker) {
     const WorkerInfo& worker_info = *snapshot.workers[worker];
-    HostingAssignment assignment{.has_slow_cpu = worker_info.has_slow_cpu};
+    HostingAssignment assignment{.has_slow_cpu = worker_info.has_slow_cpu,
+                                 .is_reserve = reserve_planner_.IsReserve(worker_info)};
     if (const double speed = snapshot.measured_speeds[worker]; speed > 0 && snapshot.is_measured) {
       assignment.has_slow_cpu =
           speed < (worker_info.has_slow_cpu ? kRecoveredCpuSpeed : kSlowCpuSpeed) * median_speed;
     }
+    for (const int stage : standbys[worker]) assignment.standby_stages.emplace(stage);
     Time& end_time = hostings_.at(worker_info.name).publication_end_time;
     if (ordered[worker] != snapshot.hosted[worker] ||
-        assignment.has_slow_cpu != worker_info.has_slow_cpu) {
+        !std::ranges::equal(assignment.standby_stages, worker_info.standby_stages) ||
+        assignment.has_slow_cpu != worker_info.has_slow_cpu ||
+        assignment.is_reserve != worker_info.is_reserve ||
+        (assignment.is_reserve && ContainsValue(worker_info.hosted_stages, worker_info.stage))) {
       end_time = context_.now + kMessageLifetime;
     }
     if (context_.now > end_time) continue;
     for (const int stage : ordered[worker]) assignment.stages.emplace(stage);
+    if (assignment.is_reserve) assignment.stages.erase(worker_info.stage);
     overlay_.Publish(worker_info.name, std::move(assignment));
   }
 }
@@ -338,6 +448,8 @@ void Coordinator::PublishReplacements(const Snapshot& snapshot, const Hosting& o
 
 bool Coordinator::HasStoppedGrowing(const Snapshot& snapshot) {
   if (!shares_.empty() || snapshot.is_measured) return true;
+  // The run is not starting: the previous coordinator was lost with the stages that are unmeasured.
+  if (context_.step_duration > Duration()) return true;
   size_t replica_count = 0;
   for (const std::set<int>& stages : snapshot.current) replica_count += stages.size();
   if (replica_count > max_replica_count_) {
@@ -355,10 +467,15 @@ void Coordinator::UpdateShares(Snapshot& snapshot, const Hosting& ordered) {
       previous_stages.begin(), previous_stages.end(), cluster.stages.begin(),
       [](auto& left, auto& right) { return left.standby_sites == right.standby_sites; });
   // A replica that is leaving computes only while its stage has no other.
+  const auto is_leaving = [&](size_t worker, int stage) {
+    const WorkerInfo& record = *snapshot.workers[worker];
+    return !ordered[worker].contains(stage) ||
+           (record.stage == Stage(stage) && reserve_planner_.IsReserve(record));
+  };
   std::set<int> staying_stages;
   for (size_t worker = 0; worker < ordered.size(); ++worker) {
     for (const int stage : snapshot.current[worker]) {
-      if (ordered[worker].contains(stage)) staying_stages.insert(stage);
+      if (!is_leaving(worker, stage)) staying_stages.insert(stage);
     }
   }
   Hosting usable = snapshot.current;
@@ -366,7 +483,7 @@ void Coordinator::UpdateShares(Snapshot& snapshot, const Hosting& ordered) {
   std::set<std::pair<std::string_view, int>> site_stages;
   for (size_t worker = 0; worker < usable.size(); ++worker) {
     std::erase_if(usable[worker], [&](int stage) {
-      return !ordered[worker].contains(stage) && staying_stages.contains(stage);
+      return is_leaving(worker, stage) && staying_stages.contains(stage);
     });
     indices[snapshot.workers[worker]->name] = worker;
     for (const int stage : usable[worker]) site_stages.emplace(cluster.workers[worker].site, stage);
@@ -412,11 +529,15 @@ Time Coordinator::RunCoordinatorRound(Step agreed_step) {
   Snapshot snapshot = TakeSnapshot();
   next_time_ = context_.now + kMinInterval + kIntervalPerWorker * std::ssize(snapshot.workers);
   const Hosting ordered = UpdateHosting(snapshot, agreed_step);
-  PublishHosting(snapshot, ordered);
+  const Hosting standbys = UpdateStandbys(snapshot, ordered, agreed_step);
+  UpdateReserves(snapshot, ordered, agreed_step);
+  PublishHosting(snapshot, ordered, standbys);
+  standby_planner_.ChargeUpdates(standbys, snapshot.cluster);
   PublishReplacements(snapshot, ordered);
   if (snapshot.is_complete && HasStoppedGrowing(snapshot)) UpdateShares(snapshot, ordered);
   empty_cluster_.stages = snapshot.cluster.stages;
-  for (const StageShares& stage : shares_) {
+  for (StageShares& stage : shares_) {
+    stage.mirror_interval_steps = standby_planner_.mirror_interval_steps();
     if (const WorkerInfo* leader = overlay_.membership().FindLeader(stage.stage)) {
       overlay_.Publish(leader->name, stage);
     }

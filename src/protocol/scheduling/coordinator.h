@@ -6,8 +6,12 @@
 #include "protocol/inbox.h"
 #include "protocol/membership/overlay.h"
 #include "protocol/scheduling/hosting_cycle_guard.h"
+#include "protocol/scheduling/remote_guest_planner.h"
+#include "protocol/scheduling/reserve_planner.h"
 #include "protocol/scheduling/solver.h"
+#include "protocol/scheduling/standby_planner.h"
 #include "protocol/scheduling/standby_selector.h"
+#include "protocol/scheduling/takeover_planner.h"
 
 namespace farpipe {
 
@@ -26,8 +30,8 @@ class Coordinator {
     std::vector<const WorkerInfo*> workers;
     ClusterModel cluster;
     std::vector<double> measured_speeds;  // The latest; 0 if there is none.
-    Hosting hosted;
-    Hosting current;                         // The hosted stages whose state is current.
+    Hosting hosted;   // With the home stage of a reserve, which only ReservePlanner tells apart.
+    Hosting current;  // The hosted stages whose state is current.
     std::vector<ExchangeSeconds> exchanges;  // By stage.
     Step unstarted_step;                     // In stage 0.
     bool is_complete = true;                 // Every stage has a current replica.
@@ -47,7 +51,11 @@ class Coordinator {
   Snapshot TakeSnapshot() const;
   // Returns the stages that each worker is to host.
   Hosting UpdateHosting(Snapshot& snapshot, Step agreed_step);
-  void PublishHosting(const Snapshot& snapshot, const Hosting& ordered);
+  // Returns the stages of which each worker is to be a standby.
+  Hosting UpdateStandbys(const Snapshot& snapshot, const Hosting& ordered, Step agreed_step);
+  // Also sets WorkerModel::preference.
+  void UpdateReserves(Snapshot& snapshot, const Hosting& ordered, Step agreed_step);
+  void PublishHosting(const Snapshot& snapshot, const Hosting& ordered, const Hosting& standbys);
   // To the workers with a JobFailure, which `snapshot` omits.
   void PublishReplacements(const Snapshot& snapshot, const Hosting& ordered);
   // The first step waits until no further replica has joined for a while. Otherwise the first few
@@ -69,6 +77,10 @@ class Coordinator {
   size_t max_replica_count_ = 0;
   Time growth_time_{};
   StandbySelector standby_selector_;
+  StandbyPlanner standby_planner_{context_, overlay_.membership()};
+  TakeoverPlanner takeover_planner_{context_, overlay_.membership()};
+  ReservePlanner reserve_planner_{context_.options.thresholds.max_small_stage_replicas};
+  RemoteGuestPlanner remote_guest_planner_{context_, overlay_.membership()};
   std::vector<StageShares> shares_;
 };
 

@@ -1,7 +1,9 @@
 #include "protocol/scheduling/leader.h"
 
 #include "protocol/batching.h"
+#include "protocol/commit/late_commit.h"
 #include "protocol/durability/mirror_rule.h"
+#include "protocol/durability/takeover_rule.h"
 #include "protocol/scheduling/cluster_model.h"
 #include "protocol/scheduling/member_assignments.h"
 #include "protocol/scheduling/stage_status.h"
@@ -15,6 +17,23 @@ constexpr Duration kMaxSharesWait = seconds(30);
 const Placement* FindPlacement(const StageSummary* summary,
                                std::map<Step, Placement> StageSummary::*placements, Step step) {
   return summary != nullptr ? FindOrNull(summary->*placements, step) : nullptr;
+}
+
+// Adds to the sorted `steps` the retained snapshots whose only files cannot be read at present.
+// `view` lacks those, but their disks must not be retired.
+void AddUnreadableSnapshots(const Context& context, const StageView& view,
+                            const Inbox<Inventory>& inventories, std::vector<Step>& steps) {
+  std::set<Step> all_steps(steps.begin(), steps.end());
+  inventories.ForEach([&](const WorkerInfo&, const Inventory& inventory) {
+    if (inventory.stage != view.stage || inventory.epoch != context.epoch) return;
+    for (const Step step : inventory.unconfirmed_steps) {
+      if (step <= view.committed_step && !view.states.contains(step) &&
+          context.retention.IsRetainedSnapshot(step, view.committed_step)) {
+        all_steps.insert(step);
+      }
+    }
+  });
+  steps.assign(all_steps.begin(), all_steps.end());
 }
 
 Duration FindReportedUnavailability(const StageView& view) {
@@ -50,9 +69,16 @@ Leader::Leader(Context& context, Stage stage, Overlay& overlay, const Ledger& le
 bool Leader::HasCurrentReports(const StageView& view) {
   const bool is_alone =
       overlay_.membership().ListReachable().size() == 1 && !context_.options.join_addresses.empty();
-  const bool has_reports =
-      report_gate_.Update(context_.now, view.replica_count, view.has_all_reports && !is_alone,
-                          ComputeBatchingDelay(context_, overlay_.membership()));
+  // A guest can lead before the standby's promotion. Its summary would then lack the standby's
+  // state, and the leaders that join a replay at that moment would go back to the last checkpoint.
+  const auto has_state = [](const ReplicaView& replica) {
+    return !replica.inventory->states.empty();
+  };
+  const bool awaits_standby = !overlay_.membership().ListStandbys(stage_).empty() &&
+                              IsTakenOver(view) && std::ranges::none_of(view.replicas, has_state);
+  const bool has_reports = report_gate_.Update(
+      context_.now, view.replica_count, view.has_all_reports && !is_alone && !awaits_standby,
+      ComputeBatchingDelay(context_, overlay_.membership()));
   return has_reports && view.reported_agreed_step <= view.agreed_step;
 }
 
@@ -76,6 +102,7 @@ StageSummary Leader::SummarizeStates(const StageView& view) const {
     }
   }
   if (!summary.copied_steps.empty()) summary.mirror_checksum = context_.GetMirrorChecksum();
+  SummarizeTakeover(context_, overlay_.membership(), view, summary);
   return summary;
 }
 
@@ -91,6 +118,7 @@ void Leader::PublishTimes(const StageView& view) {
   if (const WorkerInfo* coordinator = overlay_.membership().FindCoordinator()) {
     StageTimes times = times_reporter_.Update(view, unstarted_step);
     times.has_suspect = committer_.NeedsAuditors();
+    times.overrun_standbys = catch_up_planner_.ListOverrunStandbys();
     overlay_.Publish(coordinator->name, std::move(times));
   }
 }
@@ -149,6 +177,9 @@ bool Leader::AddPlanAssignment(const StageView& view, const StepPlan& plan,
     if (step > view.base_step) worker_assignment.tasks[step] = std::move(tasks);
     if (uses_tree) worker_assignment.reductions[step] = std::move(reduction);
   }
+  if (!committer_.NeedsWholeUpdate(step)) {
+    update_planner_.AddAssignments(view, plan, committer_.evidence(), assignment);
+  }
   const bool breaks_tie = step > view.base_step && committer_.NeedsAudit(step) &&
                           AddAuditAssignment(committer_.evidence(), view, plan, assignment);
   if (step <= view.agreed_step || !context_.NeedsValidation(step)) return breaks_tie;
@@ -161,7 +192,7 @@ bool Leader::AddPlanAssignment(const StageView& view, const StepPlan& plan,
 
 void Leader::PublishAssignments(const StageView& view, AssignmentsByWorker& assignment,
                                 const std::optional<CommitProposal>& proposal) {
-  const Step oldest_needed_total = catch_up_planner_.AddAssignments(view, assignment);
+  catch_up_planner_.AddAssignments(view, assignment);
   for (const ReplicaView& replica : view.replicas) {
     assignment[replica.GetName()].replaced_step = view.FindReplacedStep(replica);
   }
@@ -170,9 +201,10 @@ void Leader::PublishAssignments(const StageView& view, AssignmentsByWorker& assi
     worker_assignment.epoch = context_.epoch;
     worker_assignment.base_step = view.base_step;
     worker_assignment.agreed_step = view.agreed_step;
-    worker_assignment.oldest_needed_total = oldest_needed_total;
     std::erase_if(worker_assignment.reductions,
-                  [&](const auto& entry) { return entry.first < oldest_needed_total; });
+                  [oldest = worker_assignment.oldest_needed_total](const auto& entry) {
+                    return entry.first < oldest;
+                  });
     worker_assignment.unavailability_ms = static_cast<int32_t>(
         std::min<int64_t>(run_.GetUnavailability() / milliseconds(1), INT32_MAX));
     worker_assignment.proposal = proposal;
@@ -183,11 +215,19 @@ void Leader::PublishAssignments(const StageView& view, AssignmentsByWorker& assi
 
 void Leader::PublishCopyAssignments(const StageView& view) {
   auto copies = copy_planner_.PlanCopies(view, run_.GetRetentionLimits());
+  const bool is_handed_over = handover_planner_.PlanHandover(view, copies);
   for (const WorkerName& target : std::exchange(copy_targets_, {})) copies.try_emplace(target);
   for (const WorkerName& holder : view.stageless_holders) copies.try_emplace(holder);
+  const bool needs_auditors = committer_.NeedsAuditors();
+  for (const WorkerInfo* worker : overlay_.membership().ListReachable()) {
+    if (!needs_auditors) break;
+    if (worker->DelaysCommits()) copies.try_emplace(worker->name);
+  }
   for (auto& [target, states] : copies) {
     if (!states.empty()) copy_targets_.insert(target);
     CopyAssignment assignment{stage_, context_.epoch, std::move(states)};
+    assignment.is_handed_over = is_handed_over;
+    assignment.needs_auditors = needs_auditors;
     for (const StateSource& source : assignment.states) {
       const Step step = source.info.step;
       if (copy_planner_.IsOptional(view, step)) assignment.optional_steps.push_back(step);
@@ -202,6 +242,7 @@ void Leader::PublishCopyAssignments(const StageView& view) {
 void Leader::PublishSummary(const StageView& view, StageSummary summary) {
   summary.replaying = run_.IsReplaying();
   summary.mirroring_step = run_.GetRetentionLimits().mirroring_step;
+  summary.takeover.mirroring_step = run_.GetRetentionLimits().takeover.mirroring_step;
   const Membership& membership = overlay_.membership();
   const auto is_leader = [&](const WorkerInfo* worker, Stage stage) {
     return stage >= Stage(0) && stage < Stage(context_.GetStageCount()) &&
@@ -233,7 +274,9 @@ void Leader::RunLeaderRound(const std::set<WorkerName>& status_requesters) {
   StageView view(context_, stage_, overlay_.membership(), ledger_, inboxes_);
   if (!HasCurrentReports(view)) return;
   StageSummary summary = SummarizeStates(view);
-  run_.Update(summary, FindReportedUnavailability(view));
+  const StageShares* shares = FindShares();
+  run_.Update(summary, FindReportedUnavailability(view),
+              shares != nullptr ? shares->mirror_interval_steps : 0);
   MergeSiteRecord(run_.final_sites(), context_.options.site, context_.final_sites);
   if (run_.final_sites().size() > 1) {
     context_.unmirrored_steps.insert(run_.unmirrored_steps().begin(),
@@ -262,9 +305,16 @@ void Leader::RunLeaderRound(const std::set<WorkerName>& status_requesters) {
     waiting_for = "the workers that are still joining";
   } else {
     summary.receipts = committer_.IssueReceipts();
+    for (const WorkerName& name :
+         lag_meter_.UpdateLag(context_, view, summary.receipts.contains(view.agreed_step + 1))) {
+      assignment[name].is_lagging = true;
+    }
+    handover_planner_.WithholdReceipts(view, summary.receipts);
+    summary.durable_steps =
+        ListDurableSteps(view, committer_.evidence(), committer_.HasOpenSuspicion());
   }
-  const std::optional<CommitProposal> proposal =
-      committer_.ProposeCommit(run_.ListNextReceipts(summary));
+  std::optional<CommitProposal> proposal = committer_.ProposeCommit(run_.ListNextReceipts(summary));
+  if (!proposal) proposal = ProposeLateCommit(ledger_, run_.ListDurableSteps(summary));
   if (summary.epoch != context_.epoch ||
       !committer_.JudgeFailedUpdates(copy_planner_.IsMeetingPeers()) ||
       !committer_.ResolveDisputes(is_tie_break_ordered)) {
@@ -278,6 +328,7 @@ void Leader::RunLeaderRound(const std::set<WorkerName>& status_requesters) {
   if (waiting_for.empty()) waiting_for = committer_.DescribeWait();
   StatusReply reply = DescribeStage(context_, view, inboxes_.statistics, plans_, waiting_for);
   reply.stage.unmirrored_steps = copy_planner_.ListUnmirroredSteps(view);
+  AddUnreadableSnapshots(context_, view, inboxes_.inventories, reply.stage.unmirrored_steps);
   reply.stage.has_single_copy = copy_planner_.HasSingleCopy(view);
   reply.mirror_checksum = context_.GetMirrorChecksum();
   reply.stage.lost_pins = copy_planner_.ListLostPins(view);

@@ -7,13 +7,15 @@
 
 #include "protocol/commit/stage_committer.h"
 #include "protocol/durability/catch_up_planner.h"
-#include "protocol/durability/copy_planner.h"
+#include "protocol/durability/handover_planner.h"
 #include "protocol/scheduling/audit_planner.h"
+#include "protocol/scheduling/lag_meter.h"
 #include "protocol/scheduling/member_assignments.h"
 #include "protocol/scheduling/report_gate.h"
 #include "protocol/scheduling/run_tracker.h"
 #include "protocol/scheduling/step_plan.h"
 #include "protocol/scheduling/times_reporter.h"
+#include "protocol/scheduling/update_planner.h"
 
 namespace farpipe {
 
@@ -29,6 +31,11 @@ class Leader {
   void RunLeaderRound(const std::set<WorkerName>& status_requesters);
   // See Node::FindRequiredRun.
   std::optional<int> FindRequiredRun() const { return run_.FindRequiredRun(); }
+  // See Node::FindReplayStep.
+  std::optional<Step> FindReplayStep() const {
+    if (run_.GetUnavailability() > Duration()) return run_.GetRetentionLimits().common_step;
+    return run_.IsReplaying() ? std::optional(run_.GetBaseStep()) : std::nullopt;
+  }
 
  private:
   using AssignmentsByWorker = std::map<WorkerName, Assignment>;
@@ -56,12 +63,16 @@ class Leader {
   StageCommitter committer_;
   RunTracker run_;
   CopyPlanner copy_planner_;
+  HandoverPlanner handover_planner_{context_, overlay_.membership(), inboxes_.inventories,
+                                    copy_planner_};
   CatchUpPlanner catch_up_planner_;
   ReportGate report_gate_;
   const Time shares_deadline_;  // Until then, the first step waits for the coordinator.
   std::map<Step, StepPlan> plans_;
   std::map<Step, SiteRoots> site_roots_;  // Of `plans_`.
   TimesReporter times_reporter_;
+  UpdatePlanner update_planner_{context_, stage_};
+  LagMeter lag_meter_;
   std::set<WorkerName> copy_targets_;
 };
 

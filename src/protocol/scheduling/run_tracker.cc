@@ -2,10 +2,15 @@
 
 #include "protocol/commit/retention_limits.h"
 #include "protocol/durability/mirror_rule.h"
+#include "protocol/durability/takeover_rule.h"
 #include "protocol/storage/disk.h"
 
 namespace farpipe {
 namespace {
+
+// A run ends with a step that is not mirrored only after this long, if a holder may be away. It
+// outlasts a restart, as the wait for a second site does.
+constexpr Duration kHolderReturnTimeout = seconds(15);
 
 void AddSummary(const StageSummary& summary, RunSummary& run) {
   if (!run.common) {
@@ -15,9 +20,13 @@ void AddSummary(const StageSummary& summary, RunSummary& run) {
                   .mirror_checksum = summary.mirror_checksum,
                   .copied_steps = summary.copied_steps,
                   .final_sites = summary.final_sites,
-                  .missing_steps = summary.missing_steps};
+                  .missing_steps = summary.missing_steps,
+                  .takeover = summary.takeover,
+                  .durable_steps = summary.durable_steps};
   }
   StageSummary& common = *run.common;
+  std::erase_if(common.durable_steps,
+                [&](Step step) { return !summary.durable_steps.contains(step); });
   std::erase_if(common.available_steps,
                 [&](Step step) { return !summary.available_steps.contains(step); });
   std::erase_if(common.mirrored_steps,
@@ -34,6 +43,7 @@ void AddSummary(const StageSummary& summary, RunSummary& run) {
                 [&](Step step) { return !summary.missing_steps.contains(step); });
   common.agreed_step = std::max(common.agreed_step, summary.agreed_step);
   common.mirroring_step = std::max(common.mirroring_step, summary.mirroring_step);
+  MergeTakeoverSummary(summary.takeover, common.takeover);
   if (summary.replaying) run.replaying_stages.insert(summary.stage);
 }
 
@@ -85,7 +95,8 @@ std::vector<const StageSummary*> RunTracker::ListSummaries(const StageSummary& o
   return summaries;
 }
 
-void RunTracker::Update(const StageSummary& own_summary, Duration reported_unavailability) {
+void RunTracker::Update(const StageSummary& own_summary, Duration reported_unavailability,
+                        int mirror_interval_steps) {
   const Step agreed_step = ledger_.GetAgreedStep();
   if (std::exchange(last_agreed_step_, agreed_step) != agreed_step) unavailability_.Reset();
   unavailability_.BeginRound(context_.now, reported_unavailability);
@@ -102,9 +113,28 @@ void RunTracker::Update(const StageSummary& own_summary, Duration reported_unava
     if (!context_.has_unavailable_worker) {
       for (const Step step : run.common->missing_steps) unmirrored_steps_.erase(step);
     }
+    if (unmirrored_steps_.empty() || !context_.has_unavailable_worker) {
+      holder_wait_time_.reset();
+    } else {
+      if (!holder_wait_time_) holder_wait_time_ = context_.now;
+      if (context_.now < *holder_wait_time_ + kHolderReturnTimeout) final_sites_.clear();
+    }
   }
+  const TakeoverSteps takeover = limits_.takeover;
   limits_ = ComputeRetentionLimits(context_.retention, *run.common, agreed_step, limits_);
+  limits_.takeover = ComputeTakeoverSteps(context_.retention, *run.common, agreed_step, limits_,
+                                          takeover, mirror_interval_steps);
   const Step common_step = limits_.common_step;
+
+  const bool is_takeover = run.common->takeover.lacks_agreed_state;
+  // The replay drops the agreed state from memory. From a disk, it ends the replay at once if the
+  // lost workers return.
+  if (is_takeover && common_step < agreed_step - 1 &&
+      std::ranges::count_if(own_summary.available_steps, [&](Step step) {
+        return step > ledger_.GetCommittedStep() && step < agreed_step - 1;
+      }) < kMaxUncommittedSteps) {
+    limits_.checkpoint_steps.push_back(agreed_step);
+  }
 
   const bool is_lagging = run.common->agreed_step > agreed_step;
   const bool others_replay = std::ranges::any_of(
@@ -130,12 +160,22 @@ void RunTracker::Update(const StageSummary& own_summary, Duration reported_unava
       if (uninterrupted >= delay + kMessageLifetime) required_run_index_ = run_index;
       return;
     }
+    // No late report could spare much of a short replay. Before a long one, TakeoverTimer has
+    // waited.
+    const bool is_short = IsShortReplay(context_.retention, common_step, agreed_step);
     const bool has_waited =
-        unavailability_.total() >= delay && uninterrupted >= std::min(delay, kRefreshInterval);
+        (is_takeover && is_short) || ((is_takeover || unavailability_.total() >= delay) &&
+                                      uninterrupted >= std::min(delay, kRefreshInterval));
     if (is_lagging || !(has_waited || (others_replay && !replay_step_))) return;
   }
   unavailability_.RecordAvailable();
   replay_step_ = common_step < agreed_step ? std::optional(common_step) : std::nullopt;
+}
+
+std::set<Step> RunTracker::ListDurableSteps(const StageSummary& own_summary) const {
+  if (own_summary.durable_steps.empty()) return {};
+  const RunSummary run = MergeSummaries(own_summary);
+  return run.common ? run.common->durable_steps : std::set<Step>();
 }
 
 std::vector<const StageReceipt*> RunTracker::ListNextReceipts(

@@ -23,8 +23,10 @@ class RunTracker {
   const StageSummary* FindSummary(Stage stage) const;
 
   // Chooses the step that work continues from, and the retention limits. `reported_unavailability`
-  // is the longest that the stage's replicas have heard from earlier leaders.
-  void Update(const StageSummary& own_summary, Duration reported_unavailability);
+  // is the longest that the stage's replicas have heard from earlier leaders. See also
+  // StageShares::mirror_interval_steps.
+  void Update(const StageSummary& own_summary, Duration reported_unavailability,
+              int mirror_interval_steps);
   // For how long leaders have seen some stage lack the base step, in steps that cause little
   // traffic.
   Duration GetUnavailability() const { return unavailability_.GetRoundedTotal(); }
@@ -40,6 +42,9 @@ class RunTracker {
 
   // Returns each stage's receipt for the next commit or null, or none while a stage is unknown.
   std::vector<const StageReceipt*> ListNextReceipts(const StageSummary& own_summary) const;
+
+  // Returns the StageSummary::durable_steps that all stages share.
+  std::set<Step> ListDurableSteps(const StageSummary& own_summary) const;
 
   // For the first stage's leader.
   RunSummary SummarizeRun(const StageSummary& own_summary) const;
@@ -61,6 +66,7 @@ class RunTracker {
   RetentionLimits limits_;
   std::set<std::string> final_sites_;
   std::set<Step> unmirrored_steps_;
+  std::optional<Time> holder_wait_time_;  // Since when the end has waited for an absent holder.
   Step last_agreed_step_;
   UnavailabilityTimer unavailability_;
 };

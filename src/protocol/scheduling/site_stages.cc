@@ -5,6 +5,8 @@
 #include <numeric>
 #include <tuple>
 
+#include "protocol/scheduling/relay_sites.h"
+
 namespace farpipe {
 namespace {
 
@@ -218,7 +220,9 @@ std::vector<SiteStages> DivideStagesAmongSites(const ClusterModel& cluster, cons
   const std::set<int> free_stages = AssignFreeStages(cluster, sites);
   std::vector<int> site_counts(cluster.stages.size());
   for (SiteStages& site : sites) {
-    if (site.min_host_counts.empty()) AssignIdleSite(cluster, current, site);
+    if (site.min_host_counts.empty() && !IsRelaySite(cluster, site.site.name)) {
+      AssignIdleSite(cluster, current, site);
+    }
     for (const auto& [stage, count] : site.min_host_counts) ++site_counts[stage];
   }
   for (SiteStages& site : sites) {
@@ -231,8 +235,12 @@ std::vector<SiteStages> DivideStagesAmongSites(const ClusterModel& cluster, cons
         allows_secondary_stages &&
         (has_spare_workers || std::ranges::any_of(site.min_host_counts, is_exclusive));
     for (auto& [stage, count] : site.min_host_counts) {
+      const bool is_taken_over = std::ranges::none_of(
+          cluster.workers,
+          [stage = stage](const WorkerModel& worker) { return worker.home_stage == stage; });
       if (site_counts[stage] == 1 &&
-          (free_stages.contains(stage) || (has_spare_workers && allows_secondary_stages))) {
+          (free_stages.contains(stage) ||
+           ((has_spare_workers || is_taken_over) && allows_secondary_stages))) {
         count = kRedundantHostCount;
       }
     }

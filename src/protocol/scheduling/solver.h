@@ -19,6 +19,9 @@ struct StageWork {
   double update_work = 0;
   // Sites whose replicas of this stage only apply the updates, while another site hosts it.
   std::set<std::string> standby_sites;
+  // For the two sites of each configured link, in ascending order: the time for which the stage's
+  // activations of one step would occupy it.
+  std::map<std::pair<std::string, std::string>, double> output_link_seconds;
 };
 
 struct WorkerModel {
@@ -29,6 +32,14 @@ struct WorkerModel {
   int max_stage_count = std::numeric_limits<int>::max();
   // By hosted stage: the coordinator's round that added it. It is absent for a new replica.
   std::map<int, int64_t> start_rounds;
+  // Where only some workers are needed, they are chosen by their speed times this.
+  double preference = 1;
+};
+
+// See Detours.
+struct Detour {
+  std::string relay_site;
+  double part = 0;  // Of the messages.
 };
 
 struct ClusterModel {
@@ -37,8 +48,11 @@ struct ClusterModel {
   double step_seconds = 0;     // As measured; 0 if unknown.
   // A speed or a stage's work has just changed by far more than noise, so any gain is real.
   bool has_large_change = false;
+  // A stage with more hosts uses only those that shorten the step. See ConcentrateShares.
+  size_t max_small_stage_host_count = std::numeric_limits<size_t>::max();
   std::vector<StageWork> stages;
-  std::vector<WorkerModel> workers;  // Sorted by site.
+  std::vector<WorkerModel> workers;                               // Sorted by site.
+  std::map<std::pair<std::string, std::string>, Detour> detours;  // By the link's sites, ascending.
 };
 
 // The stages of each worker.
@@ -78,6 +92,9 @@ struct SiteRange {
 };
 
 std::vector<SiteRange> ListSites(const ClusterModel& cluster);
+
+// By stage: the sites of its home workers.
+std::vector<std::set<std::string>> ListHomeSites(const ClusterModel& cluster);
 
 // The stages that the same sites host.
 struct StageGroup {

@@ -4,6 +4,7 @@
 #include <numeric>
 #include <utility>
 
+#include "protocol/scheduling/contributor_selection.h"
 #include "protocol/scheduling/packing.h"
 
 namespace farpipe {
@@ -166,6 +167,14 @@ std::vector<SiteRange> ListSites(const ClusterModel& cluster) {
   return sites;
 }
 
+std::vector<std::set<std::string>> ListHomeSites(const ClusterModel& cluster) {
+  std::vector<std::set<std::string>> sites(cluster.stages.size());
+  for (const WorkerModel& worker : cluster.workers) {
+    if (worker.home_stage) sites[*worker.home_stage].insert(worker.site);
+  }
+  return sites;
+}
+
 std::vector<StageGroup> ListStageGroups(const ClusterModel& cluster, const Hosting& hosting) {
   std::vector<std::set<std::string>> sites(cluster.stages.size());
   for (size_t worker = 0; worker < hosting.size(); ++worker) {
@@ -194,14 +203,15 @@ MicrobatchCounts ComputeShares(ClusterModel cluster, const Hosting& hosting) {
       AssignQuotas(cluster, ListReplicas(cluster, active, 0, active.size()),
                    std::vector<int>(cluster.stages.size(), cluster.microbatch_count), counts);
   const std::vector<StageGroup> groups = ListStageGroups(cluster, active);
-  if (std::none_of(groups.begin(), groups.end(), [](const StageGroup& group) {
+  if (std::any_of(groups.begin(), groups.end(), [](const StageGroup& group) {
         return group.sites.size() > 1 && group.stages.size() > 1;
       })) {
-    return counts;
+    MicrobatchCounts equal_counts = counts;
+    const double equal_seconds = AssignEqualSiteShares(cluster, active, groups, equal_counts);
+    if (!IsWorthwhileGain(cluster, equal_seconds, seconds)) counts = std::move(equal_counts);
   }
-  MicrobatchCounts equal_counts = counts;
-  const double equal_seconds = AssignEqualSiteShares(cluster, active, groups, equal_counts);
-  return IsWorthwhileGain(cluster, equal_seconds, seconds) ? counts : equal_counts;
+  ConcentrateShares(cluster, active, counts);
+  return counts;
 }
 
 std::vector<double> ComputeStageSeconds(const ClusterModel& cluster, const Hosting& hosting,

@@ -4,6 +4,7 @@
 #include <fmt/ranges.h>
 
 #include "protocol/durability/catch_up_planner.h"
+#include "protocol/durability/takeover_rule.h"
 
 namespace farpipe {
 namespace {
@@ -106,7 +107,7 @@ StatusReply DescribeStage(const Context& context, const StageView& view,
                     view.base_step,
                     view.base_step < view.agreed_step};
   for (const auto& [step, state] : view.states) {
-    if (step <= view.newest_state_step) reply.stage.metrics = state.info.metrics;
+    if (step <= view.newest_state_step) reply.stage.metrics = *state.info.metrics;
     for (const WorkerInfo* holder : state.resumable_holders) {
       reply.stage.checkpoint_holders[step].push_back(holder->name);
     }
@@ -119,6 +120,9 @@ StatusReply DescribeStage(const Context& context, const StageView& view,
       reply.workers.back().stage_counters = found->stage_counters;
       reply.workers.back().relayed_peers = found->relayed_peers;
     }
+  }
+  for (const ReplicaView& standby : view.standbys) {
+    reply.stage.standby_steps[standby.GetName()] = FindStandbyStep(standby);
   }
   DescribeWait(context, view, plan, reply);
   return reply;

@@ -31,6 +31,11 @@ std::optional<Step> ReplicaView::GetUsableStep(Step base_step) const {
   return inventory->GetUsableStep(base_step);
 }
 
+Step ReplicaView::FollowTotals(Step step) const {
+  while (inventory->totals.contains(step + 1)) ++step;
+  return step;
+}
+
 const StepProgress* ReplicaView::FindProgress(Step step) const {
   return progress != nullptr ? FindOrNull(progress->steps, step) : nullptr;
 }
@@ -83,13 +88,15 @@ void StageView::CollectStates(const Context& context, const Ledger& ledger,
       stageless_holders.push_back(holder.name);
     }
     const bool can_export = holder.disk_error.empty() && holder.shared_files.inputs == inputs;
+    const std::set unconfirmed_steps(inventory.unconfirmed_steps.begin(),
+                                     inventory.unconfirmed_steps.end());
     for (const CheckpointEntry& entry : inventory.checkpoints) {
       if (entry.info.stage == stage && ledger.IsValid(entry.info, entry.epoch)) {
         StateView& state = get_variant(entry.info);
         state.disk_holders.push_back(&holder);
         if (ContainsValue(inventory.unresumable_steps, entry.info.step)) continue;
         state.resumable_holders.push_back(&holder);
-        if (can_export && !ContainsValue(inventory.unconfirmed_steps, entry.info.step)) {
+        if (can_export && !unconfirmed_steps.contains(entry.info.step)) {
           state.confirmed_holders.push_back(&holder);
         }
       }
@@ -123,6 +130,12 @@ void StageView::CollectReplicas(const Context& context, const Membership& member
          progress != nullptr && progress->epoch == context.epoch && progress->stage == stage
              ? progress
              : nullptr});
+  }
+  for (const WorkerInfo* worker_info : membership.ListStandbys(stage)) {
+    const Inventory* inventory = inboxes.inventories.Find(worker_info->name);
+    if (inventory != nullptr && inventory->stage == stage && inventory->epoch == context.epoch) {
+      standbys.push_back({.worker_info = worker_info, .inventory = inventory, .is_standby = true});
+    }
   }
   for (const ReplicaView& replica : replicas) {
     replicas_by_name_[replica.GetName()] = &replica;
@@ -167,7 +180,8 @@ std::optional<Step> StageView::FindReplacedStep(const ReplicaView& replica) cons
   if (!replica.IsLeaving()) return std::nullopt;
   if (replica.GetUsableStep(base_step) < base_step) {
     const std::vector<HeldState>& held = replica.inventory->states;
-    return held.empty() ? Step(0) : held.back().info.step;
+    // It may have computed further states by the time that it gets the answer.
+    return std::max(held.empty() ? Step(0) : held.back().info.step, base_step - 1);
   }
   std::optional<Step> staying_step;
   std::optional<Step> later_step;

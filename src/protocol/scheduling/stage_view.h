@@ -14,10 +14,13 @@ struct ReplicaView {
   const Inventory* inventory = nullptr;
   const Progress* progress = nullptr;  // May be null.
   TaskCosts costs;                     // The stage's median until it has been measured.
+  bool is_standby = false;
 
   const WorkerName& GetName() const { return worker_info->name; }
   // Returns its newest state, if its states begin at or before `base_step`.
   std::optional<Step> GetUsableStep(Step base_step) const;
+  // The last step to which its own totals lead from `step`.
+  Step FollowTotals(Step step) const;
   const StepProgress* FindProgress(Step step) const;
   bool IsLeaving() const { return progress != nullptr && progress->is_leaving; }
 };
@@ -68,7 +71,8 @@ struct StageView {
   bool has_all_reports = true;
   size_t replica_count = 0;           // Including those that have not reported.
   std::vector<ReplicaView> replicas;  // Those that have reported, sorted by site and name.
-  std::map<Step, std::vector<const ReplicaView*>> totals;
+  std::vector<ReplicaView> standbys;  // Those that have reported. They have no `progress`.
+  std::map<Step, std::vector<const ReplicaView*>> totals;  // Of `replicas`.
   // See Inventory::has_slow_copy and Inventory::is_overloaded.
   std::vector<const WorkerInfo*> slow_copy_targets;
   std::vector<WorkerName> overloaded_workers;

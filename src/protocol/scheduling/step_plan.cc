@@ -14,6 +14,8 @@ constexpr Duration kMaxTreeWait = seconds(120);
 constexpr int64_t kMaxOtherWorkUs = int64_t{1} << 52;
 // A member is overloaded if its microbatches take this many times as long as planned.
 constexpr double kOverloadFactor = 1.4;
+// A share is obsolete if it is more than this many times the largest of the newest shares.
+constexpr int kObsoleteShareFactor = 2;
 // If a whole site is slow, the previous stage's leader notices that within this time.
 constexpr Duration kUpstreamMoveDelay = milliseconds(500);
 
@@ -140,7 +142,10 @@ StepPlan::MembersBySite StepPlan::GroupMembersBySite() const {
 }
 
 bool StepPlan::UpdateShares(const StageShares* shares) {
-  if (shares == nullptr || shares->shares == shares_) return false;
+  if (shares == nullptr || shares->shares.empty()) return false;
+  max_newest_share_count_ =
+      std::ranges::max_element(shares->shares, {}, &Share::microbatch_count)->microbatch_count;
+  if (shares->shares == shares_) return false;
   const bool applies =
       shares->first_step == Step(0) || (step_ >= shares->first_step && !has_started_);
   if (!applies && !shares_.empty()) return false;
@@ -202,9 +207,13 @@ bool StepPlan::MarkOverloaded(std::vector<ReplicaLoad>& loads) const {
     const int64_t* found_us = FindOrNull(planned_costs_us_, members_[member]->GetName());
     const auto planned_us = static_cast<double>(found_us != nullptr ? *found_us : least_us);
     const auto cost_us = static_cast<double>(loads[member].costs.GetTotal());
+    // The first host after a takeover gets the whole step, because the others lack the state.
+    const int share_count = share_counts_[member] > kObsoleteShareFactor * max_newest_share_count_
+                                ? max_newest_share_count_
+                                : share_counts_[member];
     has_marked |= loads[member].is_overloaded =
         !loads[member].accepts_work || cost_us > kOverloadFactor * planned_us ||
-        owned_counts[member] * cost_us > kOverloadFactor * (share_counts_[member] + 1) * planned_us;
+        owned_counts[member] * cost_us > kOverloadFactor * (share_count + 1) * planned_us;
   }
   return has_marked;
 }
@@ -217,15 +226,14 @@ void StepPlan::MoveMicrobatches(std::vector<ReplicaLoad> loads, const Membership
                                   !membership.IsDispensable(*members_[member]->worker_info);
   }
   // The reports of a large stage are batched, and too old to correct anything but an overload.
-  const bool is_large = members_.size() > context_.options.thresholds.max_small_stage_replicas;
-  if (!MarkOverloaded(loads) && is_large) return;
+  if (!MarkOverloaded(loads) && IsLarge()) return;
   // Reports lag, so a microbatch that has just moved looks like the least advanced one. If it moved
   // on, it could be restarted again and again at the end of the step.
   for (ReplicaLoad& load : loads) load.pinned = load.is_overloaded ? nullptr : &moved_;
   std::vector<std::vector<int>> sites;
   std::map<std::string_view, int> site_indices;
   for (auto& [site, members] : GroupMembersBySite()) {
-    MoveWithinSite(loads, members, owners_);
+    MoveWithinSite(loads, members, /*needs_overload=*/IsLarge(), owners_);
     const auto is_local = [&, &site = site](const Share& share) { return share.site == site; };
     if (std::none_of(shares_.begin(), shares_.end(), is_local)) continue;
     site_indices[site] = static_cast<int>(sites.size());
@@ -303,6 +311,9 @@ void StepPlan::Update(const StageView& view, const StageShares* shares,
       }
     }
   }
+  if (members_changed || shares_changed || !has_started_ || HasSlowedSpare(loads)) {
+    UpdateSpareAuditors(loads);
+  }
   UpdateSenders(&StepProgress::outputs, forward_senders_);
   UpdateSenders(&StepProgress::input_gradients, backward_senders_);
   if (members_changed || owners_ != previous_owners) ++version_;
@@ -322,6 +333,32 @@ void StepPlan::Update(const StageView& view, const StageShares* shares,
       (HasAbandonedMicrobatch() || std::ranges::any_of(members_, is_blocking_tree))) {
     tree_deadline_ = context_.now;
   }
+}
+
+// A spare also updates, and an audit that outlasts the next step would delay the one after it.
+void StepPlan::UpdateSpareAuditors(const std::vector<ReplicaLoad>& loads) {
+  spare_auditors_.assign(members_.size(), kNoOwner);
+  if (!IsLarge()) return;
+  spare_costs_us_.clear();
+  for (const ReplicaLoad& load : loads) spare_costs_us_.push_back(load.costs.GetTotal());
+  for (const auto& [site, members] : GroupMembersBySite()) {
+    AssignSpareAuditors(loads, members, owners_, context_.step_duration.count() / 2,
+                        spare_auditors_);
+  }
+}
+
+bool StepPlan::HasSlowedSpare(const std::vector<ReplicaLoad>& loads) const {
+  return std::ranges::any_of(spare_auditors_, [&](int spare) {
+    return spare != kNoOwner && static_cast<double>(loads[spare].costs.GetTotal()) >
+                                    kOverloadFactor * static_cast<double>(spare_costs_us_[spare]);
+  });
+}
+
+const ReplicaView* StepPlan::FindSpareAuditor(const ReplicaView& replica) const {
+  const auto member = std::ranges::find(members_, &replica);
+  const int auditor =
+      member != members_.end() ? spare_auditors_[member - members_.begin()] : kNoOwner;
+  return auditor != kNoOwner ? members_[auditor] : nullptr;
 }
 
 bool StepPlan::HasAbandonedMicrobatch() const {

@@ -27,6 +27,8 @@ class StepPlan {
   const Owners& owners() const { return owners_; }
   // Each member's share, which moves during the step do not change.
   const std::vector<int>& share_counts() const { return share_counts_; }
+  // Returns the member without microbatches that should audit `replica`, or null.
+  const ReplicaView* FindSpareAuditor(const ReplicaView& replica) const;
   // Changes with the members and owners, and differs between leaders.
   uint64_t version() const { return version_; }
   // Changes only with the members. It stands for the version in the assignments of a replica below
@@ -62,10 +64,16 @@ class StepPlan {
   void FollowShares(const std::vector<ReplicaLoad>& loads);
   // A microbatch without an owner stays in the site of its share, if that has a member.
   void AssignRemaining(const std::vector<ReplicaLoad>& loads);
+  bool IsLarge() const {
+    return members_.size() > context_.options.thresholds.max_small_stage_replicas;
+  }
   // Returns whether it marked any.
   bool MarkOverloaded(std::vector<ReplicaLoad>& loads) const;
   void MoveMicrobatches(std::vector<ReplicaLoad> loads, const Membership& membership,
                         const Placement* upstream);
+  void UpdateSpareAuditors(const std::vector<ReplicaLoad>& loads);
+  // Its queued audits would delay the commit.
+  bool HasSlowedSpare(const std::vector<ReplicaLoad>& loads) const;
   // Whether an owner has stopped without summing a microbatch, so the tree cannot finish.
   bool HasAbandonedMicrobatch() const;
   // Whether a total exists that was summed under this very plan, so its tree can still finish.
@@ -78,10 +86,14 @@ class StepPlan {
   std::vector<const ReplicaView*> members_;
   std::vector<Share> shares_;
   std::vector<int> share_counts_;
+  // Of the coordinator's newest shares, even if they do not apply.
+  int max_newest_share_count_ = 0;
   std::map<WorkerName, int64_t> planned_costs_us_;  // Of a microbatch, when `shares_` was set.
   Owners owners_;
   Owners forward_senders_;
   Owners backward_senders_;
+  std::vector<int> spare_auditors_;      // By member. See AssignSpareAuditors.
+  std::vector<int64_t> spare_costs_us_;  // Of a microbatch, when `spare_auditors_` was set.
   std::vector<MicrobatchSet> duplicates_;
   MicrobatchSet moved_;  // By MoveMicrobatches.
   uint64_t version_;

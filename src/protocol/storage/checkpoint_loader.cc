@@ -30,19 +30,12 @@ CheckpointLoader::Pass* CheckpointLoader::SelectPass() {
     if (!pass.IsComplete() && (selected == nullptr || pass.is_requested)) selected = &pass;
   }
   if (selected != nullptr) return selected;
-  const std::vector<CheckpointEntry> unverified = checkpoint_manager_.ListUnverified();
-  if (unverified.empty()) return nullptr;
   // The replica's state, then the others from the newest.
-  const auto get_rank = [&](const CheckpointEntry& entry) {
-    const int64_t step = entry.info.step.value();
-    return IsResumeState(entry.info) ? std::pair(0, step) : std::pair(1, -step);
-  };
-  const StateInfo& info = std::min_element(unverified.begin(), unverified.end(),
-                                           [&](const auto& left, const auto& right) {
-                                             return get_rank(left) < get_rank(right);
-                                           })
-                              ->info;
-  return BeginPass(info.digest, IsResumeState(info));
+  for (const StateInfo* info : checkpoint_manager_.ListUnverified(ledger_.GetAgreedStep())) {
+    if (IsResumeState(*info)) return BeginPass(info->digest, true);
+  }
+  const StateInfo* newest = checkpoint_manager_.FindNewestUnverified();
+  return newest != nullptr ? BeginPass(newest->digest, false) : nullptr;
 }
 
 void CheckpointLoader::ReadNextBlock(Pass& pass) {

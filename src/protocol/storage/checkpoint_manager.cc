@@ -1,5 +1,6 @@
 #include "protocol/storage/checkpoint_manager.h"
 
+#include "protocol/batching.h"
 #include "protocol/commit/retention_limits.h"
 #include "store/store.h"
 
@@ -60,7 +61,7 @@ void CheckpointManager::RereadHeaders() {
       [this, paths = unreadable_paths_](Store& store) -> Completion {
         return [this, contents = store.RereadCheckpoints(paths)] {
           for (const CheckpointHeader& header : contents.checkpoints) {
-            if (!entries_.contains(header.entry.info.digest)) AddEntry(header, false);
+            if (table_.Find(header.entry.info.digest) == nullptr) AddEntry(header, false);
           }
           SetUnreadablePaths(contents.unreadable_paths);
         };
@@ -68,10 +69,21 @@ void CheckpointManager::RereadHeaders() {
       [this](const std::string& /*error*/) { SetUnreadablePaths(unreadable_paths_); });
 }
 
+void CheckpointManager::AddFile(const std::filesystem::path& path) {
+  disk_.Submit(
+      [this, path](Store& store) -> Completion {
+        return [this, contents = store.RereadCheckpoints({path})] {
+          for (const CheckpointHeader& header : contents.checkpoints) AddEntry(header, false);
+        };
+      },
+      [this](const std::string& error) { context_.RecordWarning(error); });
+}
+
 void CheckpointManager::AddEntry(const CheckpointHeader& header, bool is_verified) {
   const StateInfo& info = header.entry.info;
-  Entry& entry = entries_[info.digest];
-  entry = {header, ++file_count_, is_verified, std::move(entry.reads)};
+  Entry entry{header, ++file_count_, is_verified};
+  if (const Entry* replaced = table_.Find(info.digest)) entry.reads = replaced->reads;
+  table_.Insert(std::move(entry));
   damaged_.erase(info.digest);
   stages_.insert(info.stage);
 }
@@ -81,13 +93,18 @@ void CheckpointManager::SuspendEntry(Entry entry) {
   entry.is_verified = false;
   entry.retry_time = context_.now + kFileRetryDelay * (1 << std::min(entry.failure_count++,
                                                                      kMaxFileRetryDoublingCount));
-  const Digest digest = entry.header.entry.info.digest;
-  entries_[digest] = std::move(entry);
+  table_.Insert(std::move(entry));
 }
 
 bool CheckpointManager::HasFile(Digest digest) const {
-  const Entry* entry = FindOrNull(entries_, digest);
+  const Entry* entry = table_.Find(digest);
   return entry != nullptr && entry->IsAvailable();
+}
+
+bool CheckpointManager::HasUnreadableFile() const {
+  return !unreadable_paths_.empty() || table_.FindNewestUnverified([&](const Entry& entry) {
+    return !entry.IsAvailable() && !IsExpired(entry.header.entry);
+  }) != nullptr;
 }
 
 bool CheckpointManager::IsValid(const CheckpointEntry& entry) const {
@@ -96,15 +113,18 @@ bool CheckpointManager::IsValid(const CheckpointEntry& entry) const {
 
 // A mirror's holder may be away for a while, so the newest mirrored step never goes back.
 void CheckpointManager::SetRetentionLimits(const RetentionLimits& limits) {
-  limits_ = {limits.common_step, std::max(limits.mirrored_step, limits_.mirrored_step),
-             limits.mirroring_step, /*checkpoint_steps=*/{}, limits.copied_step};
+  TakeoverSteps takeover = limits.takeover;
+  takeover.mirrored_step = std::max(takeover.mirrored_step, limits_.takeover.mirrored_step);
+  limits_ = {limits.common_step,    std::max(limits.mirrored_step, limits_.mirrored_step),
+             limits.mirroring_step, /*checkpoint_steps=*/{},
+             limits.copied_step,    takeover};
   ordered_steps_.insert(limits.checkpoint_steps.begin(), limits.checkpoint_steps.end());
   ordered_steps_.erase(ordered_steps_.begin(), ordered_steps_.lower_bound(ledger_.GetAgreedStep()));
   if (startup_digests_.empty()) return;
   const Step safe_step = std::max(
       limits_.mirrored_step, CountFiles(limits.copied_step) > 0 ? limits.copied_step : Step(0));
   std::erase_if(startup_digests_, [&](Digest digest) {
-    const Entry* entry = FindOrNull(entries_, digest);
+    const Entry* entry = table_.Find(digest);
     return entry == nullptr || entry->header.entry.info.step < safe_step;
   });
 }
@@ -115,7 +135,7 @@ void CheckpointManager::SetRetentionLimits(const RetentionLimits& limits) {
 bool CheckpointManager::IsKeptSinceStart(const StateInfo& info) const {
   if (!startup_digests_.contains(info.digest)) return false;
   return context_.retention.IsSnapshotStep(info.step) ||
-         std::ranges::none_of(entries_, [&](const auto& entry) {
+         std::ranges::none_of(table_.entries(), [&](const auto& entry) {
            const StateInfo& other = entry.second.header.entry.info;
            return other.stage == info.stage && other.step > info.step &&
                   !startup_digests_.contains(other.digest);
@@ -124,17 +144,15 @@ bool CheckpointManager::IsKeptSinceStart(const StateInfo& info) const {
 
 int CheckpointManager::CountFiles(Step step) const {
   std::set<Stage> stages;
-  for (const auto& [digest, stored] : entries_) {
-    const CheckpointEntry& entry = stored.header.entry;
-    if (entry.info.step == step && stored.IsAvailable() && IsValid(entry))
-      stages.insert(entry.info.stage);
+  for (const Entry* entry : table_.ListStep(step)) {
+    if (entry->IsAvailable() && IsValid(entry->header.entry)) stages.insert(entry->GetInfo().stage);
   }
   return static_cast<int>(stages.size());
 }
 
 std::vector<Step> CheckpointManager::ListUnconfirmedSteps(Stage stage) const {
   std::vector<Step> steps;
-  for (const auto& [digest, entry] : entries_) {
+  for (const auto& [digest, entry] : table_.entries()) {
     const StateInfo& info = entry.header.entry.info;
     if (info.stage == stage && (!entry.is_verified || info.step > ledger_.GetDurableStep()) &&
         (context_.retention.IsSnapshotStep(info.step) || context_.pins.Contains(info.step)) &&
@@ -148,12 +166,11 @@ std::vector<Step> CheckpointManager::ListUnconfirmedSteps(Stage stage) const {
 bool CheckpointManager::ReserveSnapshotSpace(Stage stage) {
   if (context_.options.max_stored_stage_count >= context_.GetStageCount()) return true;
   snapshot_stages_.insert(context_.hosted_stages.begin(), context_.hosted_stages.end());
-  for (const auto& [digest, entry] : entries_) {
-    const StateInfo& info = entry.header.entry.info;
-    if (context_.retention.IsSnapshotStep(info.step) && !context_.IsPermanent(info.step)) {
-      snapshot_stages_.insert(info.stage);
-    }
-  }
+  snapshot_stages_.insert(context_.standby_stages.begin(), context_.standby_stages.end());
+  snapshot_stages_.merge(table_.ListStages([&](const Entry& entry) {
+    const Step step = entry.GetInfo().step;
+    return context_.retention.IsSnapshotStep(step) && !context_.IsPermanent(step);
+  }));
   if (std::ssize(snapshot_stages_) < context_.options.max_stored_stage_count) {
     snapshot_stages_.insert(stage);
   }
@@ -167,13 +184,13 @@ void CheckpointManager::CheckFiles() {
   const bool is_new_error = !std::exchange(had_disk_error_, has_error) && has_error;
   if (!disk_.IsOpen() || (!is_new_error && context_.now < next_check_time_)) return;
   std::vector<StateInfo> states;
-  for (auto& [digest, entry] : entries_) {
+  for (const auto& [digest, entry] : table_.entries()) {
     const StateInfo& info = entry.header.entry.info;
     if (!entry.is_verified || info.step > ledger_.GetCommittedStep() ||
         !(context_.retention.IsSnapshotStep(info.step) || context_.pins.Contains(info.step))) {
       continue;
     }
-    entry.is_verified = !is_new_error;
+    table_.SetVerified(digest, !is_new_error);
     states.push_back(info);
   }
   if (is_new_error) return;
@@ -184,9 +201,7 @@ void CheckpointManager::CheckFiles() {
       [this, states, schedule_check](Store& store) mutable -> Completion {
         std::erase_if(states, [&](const StateInfo& info) { return store.HasCheckpointFile(info); });
         return [this, states, schedule_check] {
-          for (const StateInfo& info : states) {
-            if (Entry* entry = FindOrNull(entries_, info.digest)) entry->is_verified = false;
-          }
+          for (const StateInfo& info : states) table_.SetVerified(info.digest, false);
           schedule_check();
         };
       },
@@ -217,7 +232,7 @@ bool CheckpointManager::IsDeletionDeferred(const CheckpointEntry& entry) const {
 }
 
 bool CheckpointManager::IsNeeded(const StateInfo& info) const {
-  const Entry* existing = FindOrNull(entries_, info.digest);
+  const Entry* existing = table_.Find(info.digest);
   if (existing != nullptr && existing->IsAvailable() && IsValid(existing->header.entry))
     return false;
   const CheckpointEntry entry{info, context_.epoch};
@@ -228,10 +243,10 @@ bool CheckpointManager::IsNeeded(const StateInfo& info) const {
 // Deferred deletions have no limit, unlike the size of an Inventory.
 std::vector<CheckpointEntry> CheckpointManager::ListValid(Stage stage) const {
   std::vector<CheckpointEntry> valid;
-  for (const auto& [digest, stored] : entries_) {
+  for (const auto& [digest, stored] : table_.entries()) {
     const CheckpointEntry& entry = stored.header.entry;
     if (entry.info.stage == stage && stored.IsAvailable() && IsValid(entry) &&
-        (stored.is_verified || entry.info.step <= ledger_.GetAgreedStep()) &&
+        (stored.is_verified || entry.info.step <= ledger_.GetCommittedStep()) &&
         !(IsDeletionDeferred(entry) && IsExpired(entry))) {
       valid.push_back(entry);
     }
@@ -239,28 +254,34 @@ std::vector<CheckpointEntry> CheckpointManager::ListValid(Stage stage) const {
   return valid;
 }
 
-std::vector<CheckpointEntry> CheckpointManager::ListUnverified() const {
-  std::vector<CheckpointEntry> unverified;
-  for (const auto& [digest, stored] : entries_) {
-    if (!stored.is_verified && context_.now >= stored.retry_time &&
-        !IsExpired(stored.header.entry)) {
-      unverified.push_back(stored.header.entry);
-    }
+bool CheckpointManager::IsVerificationDue(const Entry& entry) const {
+  return !entry.is_verified && context_.now >= entry.retry_time && !IsExpired(entry.header.entry);
+}
+
+std::vector<const StateInfo*> CheckpointManager::ListUnverified(Step step) const {
+  std::vector<const StateInfo*> unverified;
+  for (const Entry* entry : table_.ListStep(step)) {
+    if (IsVerificationDue(*entry)) unverified.push_back(&entry->GetInfo());
   }
   return unverified;
 }
 
+const StateInfo* CheckpointManager::FindNewestUnverified() const {
+  const Entry* newest =
+      table_.FindNewestUnverified([&](const Entry& entry) { return IsVerificationDue(entry); });
+  return newest != nullptr ? &newest->GetInfo() : nullptr;
+}
+
 std::set<Stage> CheckpointManager::ListCurrentStages() const {
-  std::set<Stage> stages;
-  for (const auto& [digest, stored] : entries_) {
-    if (stored.IsAvailable()) stages.insert(stored.header.entry.info.stage);
-  }
-  return stages;
+  return table_.ListStages([](const Entry& entry) { return entry.IsAvailable(); });
 }
 
 // The next commit waits for the oldest uncommitted state; committed ones are on other disks.
 std::pair<bool, Step> CheckpointManager::GetWriteRank(const StateInfo& info) const {
-  return {info.step <= ledger_.GetAgreedStep(), info.step};
+  // A drain commits the agreed step, because it cannot wait for the next one.
+  const bool is_awaited = context_.retention.stop_step && info.step == ledger_.GetAgreedStep() &&
+                          info.step > ledger_.GetCommittedStep();
+  return {info.step <= ledger_.GetAgreedStep() && !is_awaited, info.step};
 }
 
 void CheckpointManager::Save(const StateInfo& info, const SharedBytes& bytes) {
@@ -281,16 +302,17 @@ std::shared_ptr<StateWrite> CheckpointManager::BeginCopy(const StateInfo& info,
 }
 
 std::shared_ptr<StateRead> CheckpointManager::BeginRead(Digest digest) {
-  Entry* entry = FindOrNull(entries_, digest);
+  Entry* entry = table_.Find(digest);
   if (entry == nullptr || context_.now < entry->retry_time) return nullptr;
   auto read = std::make_shared<StateRead>(
       StateRead{std::make_shared<CheckpointReader>(entry->header), entry->file_version});
+  std::erase_if(entry->reads, [](const auto& earlier) { return earlier.expired(); });
   entry->reads.push_back(read);
   return read;
 }
 
 CheckpointManager::Entry* CheckpointManager::FindEntry(const StateRead& read) {
-  Entry* entry = FindOrNull(entries_, read.GetInfo().digest);
+  Entry* entry = table_.Find(read.GetInfo().digest);
   return entry != nullptr && entry->file_version == read.file_version ? entry : nullptr;
 }
 
@@ -326,7 +348,7 @@ void CheckpointManager::SubmitRead(const BlockRead& block) {
           read->is_busy = false;
           --read_job_count_;
           if (Entry* entry = FindEntry(*read); entry != nullptr && read->reader->IsVerified()) {
-            entry->is_verified = true;
+            table_.SetVerified(read->GetInfo().digest, true);
             entry->failure_count = 0;
           }
           on_read();
@@ -341,17 +363,16 @@ void CheckpointManager::OnReadFailed(StateRead& read, const std::string& error, 
   read.has_failed = true;
   --read_job_count_;
   if (FindEntry(read) == nullptr) return;
-  auto failed = entries_.extract(read.GetInfo().digest);
+  const Digest digest = read.GetInfo().digest;
+  Entry failed = table_.Extract(digest);
   if (is_damaged) {
-    damaged_.insert(std::move(failed));
+    damaged_.emplace(digest, std::move(failed));
   } else {
     // The whole disk may have failed, so the final step counts only after another read.
-    for (auto& [digest, entry] : entries_) {
-      if (failed.mapped().failure_count == 0 &&
-          entry.header.entry.info.step == context_.retention.final_step)
-        entry.is_verified = false;
+    for (const Entry* entry : table_.ListStep(context_.retention.final_step)) {
+      if (failed.failure_count == 0) table_.SetVerified(entry->GetInfo().digest, false);
     }
-    SuspendEntry(std::move(failed.mapped()));
+    SuspendEntry(std::move(failed));
   }
   context_.RecordWarning(error);
 }
@@ -396,12 +417,17 @@ bool CheckpointManager::StartDelete() {
         entry);
     return true;
   }
-  const auto expired = std::find_if(entries_.begin(), entries_.end(), [&](const auto& entry) {
-    return entry.second.reads.empty() && context_.now >= entry.second.retry_time &&
-           !IsDeletionDeferred(entry.second.header.entry) && IsExpired(entry.second.header.entry);
+  if (context_.now < next_expiry_scan_time_) return false;
+  const auto& entries = table_.entries();
+  const auto expired = std::find_if(entries.begin(), entries.end(), [&](const auto& entry) {
+    return !entry.second.HasReads() && context_.now >= entry.second.retry_time &&
+           IsExpired(entry.second.header.entry) && !IsDeletionDeferred(entry.second.header.entry);
   });
-  if (expired == entries_.end()) return false;
-  const Entry entry = entries_.extract(expired).mapped();
+  if (expired == entries.end()) {
+    next_expiry_scan_time_ = context_.now + ComputeCheckpointScanInterval(entries.size());
+    return false;
+  }
+  const Entry entry = table_.Extract(expired->first);
   disk_.Submit(
       [this, entry](Store& store) -> Completion {
         store.DeleteCheckpoint(entry.header.entry.info);
@@ -478,9 +504,6 @@ void CheckpointManager::StartNextChange() {
   RereadHeaders();
   CheckFiles();
   StartReads();
-  for (auto& [digest, entry] : entries_) {
-    std::erase_if(entry.reads, [](const auto& read) { return read.expired(); });
-  }
   // One change at a time, so that a deletion never meets a write of the same file. Removing comes
   // before writing, so that a full disk frees its space.
   if (disk_.IsOpen() && !is_writing_) is_writing_ = StartDiscard() || StartDelete() || StartWrite();

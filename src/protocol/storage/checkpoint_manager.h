@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "kernels/buffer.h"
+#include "protocol/storage/checkpoint_table.h"
 #include "protocol/storage/disk.h"
 #include "protocol/storage/ledger.h"
 #include "protocol/storage/state_write.h"
@@ -34,6 +35,8 @@ class CheckpointManager {
   void OnStoreOpened(const std::vector<CheckpointHeader>& checkpoints);
   // The headers of these files are read again until that succeeds.
   void SetUnreadablePaths(std::vector<std::filesystem::path> paths);
+  // Reads the header of a file that was written by other means. Its state counts as unverified.
+  void AddFile(const std::filesystem::path& path);
 
   // Saves a resident state that IsNeeded. Call it for as long as the state is resident: a request
   // holds until the next StartNextChange, and a save that has begun completes.
@@ -56,12 +59,16 @@ class CheckpointManager {
   bool HasFile(Digest digest) const;
   // Whether a state of this epoch is valid and retained, and has no valid file.
   bool IsNeeded(const StateInfo& info) const;
+  // Whether an I/O error keeps a file that may be retained out of ListValid.
+  bool HasUnreadableFile() const;
   bool IsBusy() const { return is_writing_ || read_job_count_ > 0; }
   // Returns the receipts: the valid checkpoints of `stage`. A commit relies only on verified ones.
   std::vector<CheckpointEntry> ListValid(Stage stage) const;
-  // The retained files whose state has not been read since the process started, or since an I/O
-  // error.
-  std::vector<CheckpointEntry> ListUnverified() const;
+  // The retained files of `step` whose state has not been read since the process started, or since
+  // an I/O error.
+  std::vector<const StateInfo*> ListUnverified(Step step) const;
+  // Returns such a file of the highest step, or null.
+  const StateInfo* FindNewestUnverified() const;
   // See Inventory::unconfirmed_steps.
   std::vector<Step> ListUnconfirmedSteps(Stage stage) const;
   // The number of stages that have a valid checkpoint of `step`.
@@ -80,17 +87,7 @@ class CheckpointManager {
   std::set<Stage> ListCurrentStages() const;
 
  private:
-  struct Entry {
-    CheckpointHeader header;
-    uint64_t file_version = 0;  // Changes when the file is written again.
-    bool is_verified = false;
-    std::vector<std::weak_ptr<StateRead>> reads;
-    // I/O errors since the file was last written or verified. After one, it may be missing.
-    int failure_count = 0;
-    Time retry_time = Time::min();
-
-    bool IsAvailable() const { return failure_count == 0; }
-  };
+  using Entry = StoredCheckpoint;
 
   // The arguments of ReadBlock.
   struct BlockRead {
@@ -104,6 +101,7 @@ class CheckpointManager {
   bool IsValid(const CheckpointEntry& entry) const;
   bool IsExpired(const CheckpointEntry& entry) const;
   bool IsDeletionDeferred(const CheckpointEntry& entry) const;
+  bool IsVerificationDue(const Entry& entry) const;
   bool IsKeptSinceStart(const StateInfo& info) const;
   // A disk error, or a file that has disappeared, voids the verification of committed states.
   void CheckFiles();
@@ -129,7 +127,7 @@ class CheckpointManager {
   Context& context_;
   Disk& disk_;
   const Ledger& ledger_;
-  std::map<Digest, Entry> entries_;
+  CheckpointTable table_;
   std::map<Digest, Entry> damaged_;  // Files to delete.
   std::vector<std::filesystem::path> unreadable_paths_;
   int reread_count_ = 0;
@@ -141,6 +139,7 @@ class CheckpointManager {
   std::set<Stage> refused_stages_;
   bool had_disk_error_ = false;
   Time next_check_time_ = Time::min();
+  Time next_expiry_scan_time_ = Time::min();
   int overtake_count_ = 0;  // The blocks that were written while an agreed state's was waiting.
   std::set<Step> ordered_steps_;  // RetentionLimits::checkpoint_steps of all hosted stages.
   std::optional<std::pair<StateInfo, SharedBytes>> save_request_;

@@ -1,5 +1,6 @@
 #include "protocol/storage/file_replicator.h"
 
+#include "protocol/batching.h"
 #include "protocol/durability/shared_file_rule.h"
 #include "protocol/storage/read_ahead_cache.h"
 #include "protocol/storage/shared_files.h"
@@ -12,6 +13,8 @@ namespace {
 constexpr Duration kListInterval = seconds(5);
 // How long a worker that has join addresses waits for a peer before it records its own inputs.
 constexpr Duration kPeerInputTimeout = seconds(2);
+// A scan visits every member, and a large cluster's membership changes often.
+constexpr int kScanDelayFactor = 16;
 
 // No checkpoint has the default step, so the key of a file is never that of a state.
 StateInfo CreateFileInfo(const SharedFileKey& key) {
@@ -136,11 +139,17 @@ std::shared_ptr<const Dataset> FileReplicator::FindDatasetToRecord(Step agreed_s
   return is_due ? context_.options.dataset : nullptr;
 }
 
+bool FileReplicator::IsListCurrent() const {
+  return !files_ || (listed_pin_version_ == GetPinVersion() &&
+                     list_ == overlay_.membership().FindRecord(context_.GetName())->shared_files);
+}
+
 void FileReplicator::RefreshList() {
   is_listing_ = true;
   next_refresh_time_ = context_.now + kListInterval;
-  const auto set_list = [this](const SharedFileList& list) {
+  const auto set_list = [this, pin_version = GetPinVersion()](const SharedFileList& list) {
     is_listing_ = false;
+    listed_pin_version_ = pin_version;
     membership_version_ = 0;
     list_ = list;
     overlay_.SetSharedFiles(list);
@@ -153,9 +162,10 @@ void FileReplicator::RefreshList() {
       },
       [this](const std::string& error) { disk_.ReportWriteError(error); });
   disk_.Submit(
-      [this, set_list](Store& store) -> Completion {
-        // Context::pins is still empty after a start.
-        const PinSet pins = store.GetRetentionFiles().ReadPins();
+      [this, set_list, known_pins = context_.pins.entries()](Store& store) -> Completion {
+        // Context::pins is still empty after a start, and the disk lacks the newest.
+        PinSet pins = store.GetRetentionFiles().ReadPins();
+        pins.insert(known_pins.begin(), known_pins.end());
         return std::bind_front(set_list, files_->ListFiles(pins));
       },
       [this, set_list](const std::string& error) {
@@ -227,9 +237,14 @@ void FileReplicator::SelectCopy() {
 void FileReplicator::ReplicateFiles(Step agreed_step) {
   if (!files_ || !disk_.IsOpen()) return;
   const Membership& membership = overlay_.membership();
+  const bool is_settled = membership_version_ != 0 && recorded_dataset_ == context_.options.dataset;
   const bool has_changed =
+      (!is_settled || context_.now >= next_scan_time_) &&
       std::exchange(membership_version_, membership.GetVersion()) != membership.GetVersion();
   if (has_changed) {
+    next_scan_time_ =
+        context_.now +
+        std::min(kScanDelayFactor * ComputeBatchingDelay(context_, membership), kRefreshInterval);
     std::set<InputReference> inputs = ListHeldInputs(membership.ListReachable());
     if (std::exchange(peer_inputs_, inputs) != inputs) RequestRefresh();
   }
@@ -237,6 +252,7 @@ void FileReplicator::ReplicateFiles(Step agreed_step) {
     const auto dataset = FindDatasetToRecord(agreed_step);
     if (std::exchange(recorded_dataset_, dataset) != dataset) RequestRefresh();
   }
+  if (!is_listing_ && listed_pin_version_ != GetPinVersion()) RequestRefresh();
   if (!is_listing_ && context_.now >= next_refresh_time_) RefreshList();
   if (is_listing_) return;
   if (has_changed) SelectCopy();

@@ -16,6 +16,8 @@ class FileReplicator {
 
   // Whether it is known which files the disk has, or that it has failed.
   bool IsReady() const { return !files_ || list_ || !disk_.GetError().empty(); }
+  // Whether this worker's record lists its files of all the pins that it knows.
+  bool IsListCurrent() const;
   // Lists and verifies the disk's files, and selects the next one to fetch.
   void ReplicateFiles(Step agreed_step);
   // Call before each StateFetcher::AddRequests.
@@ -31,6 +33,10 @@ class FileReplicator {
 
   // Null until the other workers have had time to name the inputs that they have recorded.
   std::shared_ptr<const Dataset> FindDatasetToRecord(Step agreed_step) const;
+  // Pins are only added, so their count identifies a version. Only a fork has abandoned ones.
+  size_t GetPinVersion() const {
+    return context_.options.history.size() > 1 ? context_.pins.entries().size() : 0;
+  }
   void RefreshList();
   void RequestRefresh() { next_refresh_time_ = Time::min(); }
   void VerifyNextBlock();
@@ -51,12 +57,14 @@ class FileReplicator {
   std::set<InputReference> peer_inputs_;
   std::shared_ptr<const Dataset> recorded_dataset_;
   std::optional<Copy> copy_;
+  size_t listed_pin_version_ = 0;
   bool is_listing_ = false;
   bool is_writing_ = false;
   bool is_verifying_ = false;
   bool has_partial_file_ = false;
   std::map<SharedFileKey, uint64_t> verified_bytes_;  // Of the pinned states.
   uint64_t membership_version_ = 0;
+  Time next_scan_time_ = Time::min();  // Of the members' files.
   Time next_refresh_time_ = Time::min();
 };
 

@@ -261,6 +261,10 @@ void Ledger::OnPeerAgreedStep(const WorkerName& peer, Step agreed_step) {
     peer_step_expiry_time_ = context_.now + kMessageLifetime;
   }
   if (agreed_step > GetAgreedStep()) RequestRecords(peer);
+  // Gossip does not show whether the peer has missed it.
+  if (has_late_commit_ && agreed_step == GetAgreedStep()) {
+    SendRecords(peer, ListRecordsAfter(agreed_step - 1, 1));
+  }
 }
 
 void Ledger::RequestRecords(const WorkerName& peer) {
@@ -327,7 +331,13 @@ void Ledger::OnRequest(const WorkerName& peer, const CommitRequest& request) {
 
 void Ledger::Propose(const CommitProposal& proposal) {
   const CommitRecord& record = proposal.record;
-  if (record.step == GetAgreedStep() + 1 && record.parent_digest == ComputeLastDigest()) {
+  const auto saves_agreed_step = [&] {
+    if (!proposal.is_durable || record.step <= committed_step_) return false;
+    const CommitRecord* agreed = FindRecord(record.step);
+    return agreed != nullptr && *agreed == record;
+  };
+  if ((record.step == GetAgreedStep() + 1 && record.parent_digest == ComputeLastDigest()) ||
+      saves_agreed_step()) {
     proposal_ = proposal;
   }
 }
@@ -344,6 +354,8 @@ void Ledger::AppendRecords() {
     records = ListRecordsAfter(durable_step_, SIZE_MAX);
     records.push_back(proposal_->record);
     AddUnauditedMachines(*proposal_);
+  } else if (proposal_ && proposal_->record.step > committed_step_) {
+    records = ListRecordsAfter(durable_step_, proposal_->record.step - durable_step_);
   }
   if (records.empty()) return;
   unaudited_steps_.CommitSteps(records.back().step);
@@ -383,6 +395,12 @@ void Ledger::UpdateLog() {
   if (proposal_ && !proposal_->is_durable) {
     if (Learn(proposal_->record)) AddUnauditedMachines(*proposal_);
     proposal_.reset();
+  }
+  const bool has_new_commit =
+      std::exchange(announced_committed_step_, committed_step_) < committed_step_;
+  if (has_new_commit || announced_step_ < GetAgreedStep()) {
+    has_late_commit_ = announced_step_ == GetAgreedStep();
+    announced_step_ = std::min(announced_step_, GetAgreedStep() - 1);
   }
   const std::vector<CommitRecord> new_records = ListRecordsAfter(
       std::max(announced_step_, GetAgreedStep() - kMaxAnnouncedRecords), kMaxAnnouncedRecords);

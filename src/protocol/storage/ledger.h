@@ -35,7 +35,8 @@ class Ledger {
   void OnUpdate(const WorkerName& peer, const CommitUpdate& update);
   void OnRequest(const WorkerName& peer, const CommitRequest& request);
   void OnPeerAgreedStep(const WorkerName& peer, Step agreed_step);
-  // Announces the record of the next step; a durable one only after appending it to the log.
+  // Announces the record of the next step; a durable one only after appending it to the log. A
+  // durable proposal may also be that of an agreed step, which makes a late commit.
   void Propose(const CommitProposal& proposal);
   void WithdrawProposal() { proposal_.reset(); }
   // Retracts the uncommitted records if a worker has been excluded since the last call. They may
@@ -112,7 +113,9 @@ class Ledger {
   Step committed_step_;
   Step durable_step_;
   Step announced_step_;
-  Step peer_step_;  // The highest agreed step that a neighbour has recently reported.
+  Step announced_committed_step_;
+  bool has_late_commit_ = false;  // No new record has been announced with `committed_step_`.
+  Step peer_step_;                // The highest agreed step that a neighbour has recently reported.
   Time peer_step_expiry_time_ = Time::min();
   bool was_current_ = false;                 // It has had every record of a neighbour.
   std::optional<WorkerName> deferred_peer_;  // It was ahead before the disk was ready.

@@ -40,6 +40,11 @@ void NodeMetadata::RestoreUnauditedSteps() {
   const auto add_step = [&](MachineId machine, const RunStep& first) {
     unaudited_steps_.MergeSteps({{machine, {{first.run_index, first.step}}}});
   };
+  if (saved_.machine_key == kUnsharedMachine) {  // Releases before 0.4.0 stored no key.
+    for (int index = 0; index <= GetCurrentRunIndex(context_.options.history); ++index) {
+      add_step(kUnrecordedMachines, {index, Step(1)});
+    }
+  }
   if (saved_.legacy_unaudited_step) add_step(GetOwnMachineKey(), *saved_.legacy_unaudited_step);
   for (auto& [worker, suspicion] : saved_.suspicions) {
     const std::optional<RunStep> first = std::exchange(suspicion.legacy_unaudited_step, {});

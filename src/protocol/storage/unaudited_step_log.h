@@ -9,6 +9,10 @@ namespace farpipe {
 // Identifies the machine of a worker in UnauditedSteps, even if it has no MachineId.
 MachineId GetMachineKey(const WorkerName& worker, MachineId machine_id);
 
+// Not a result of GetMachineKey. It has step 1 for each run that a release before 0.4.0 may have
+// computed. Those releases stored a machine's unaudited steps only in that machine's directories.
+inline constexpr MachineId kUnrecordedMachines = kUnsharedMachine;
+
 // The part of the commit log that says which steps rest on one machine's results. It is outside
 // the records, because it depends on the schedule and their digests do not. It travels with the
 // records, and is on a worker's disk before they are.

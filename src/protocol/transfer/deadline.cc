@@ -27,6 +27,7 @@ int64_t ComputeDeadline(const RunDefinition& definition, const ObjectKey& key) {
       return get_deadline(key.step + 1, microbatch + stage + 1, true);
     case ObjectKind::kSum:
     case ObjectKind::kFeedback:
+    case ObjectKind::kDirection:
       return get_deadline(key.step + 1 + training.update_delay, stage, false);
     case ObjectKind::kState:
       break;

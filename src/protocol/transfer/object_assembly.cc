@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "stage/shared_buffer.h"
+
 namespace farpipe {
 namespace {
 
@@ -15,27 +17,35 @@ constexpr uint64_t kInitialReservedBytes = uint64_t{64} << 20;
 SharedBytes ObjectAssembly::AppendChunk(uint64_t object_size, const SharedBytes& payload) {
   if (payload.size() == object_size) return payload;
   if (received_ == nullptr) {
-    received_ = std::make_shared<Bytes>();
+    received_ = std::make_shared<ReceivedBytes>();
     object_ = std::make_shared<SharedBytes>();
     object_size_ = object_size;
   }
-  const bool exceeds_initial_size = received_->size() + payload.size() > kInitialReservedBytes;
-  received_->reserve(exceeds_initial_size ? object_size
-                                          : std::min(object_size, kInitialReservedBytes));
-  received_->insert(received_->end(), payload.span().begin(), payload.span().end());
-  if (received_->size() < object_size) return {};
-  return *object_ = SharedBytes(std::move(*std::exchange(received_, nullptr)));
+  auto& [buffer, size] = *received_;
+  if (size + payload.size() > buffer.size()) {
+    const bool exceeds_initial_size = size + payload.size() > kInitialReservedBytes;
+    Buffer<uint8_t> larger(exceeds_initial_size ? object_size
+                                                : std::min(object_size, kInitialReservedBytes));
+    std::copy_n(buffer.data(), size, larger.data());
+    buffer = std::move(larger);
+  }
+  std::ranges::copy(payload.span(), buffer.data() + size);
+  size += payload.size();
+  if (size < object_size) return {};
+  *object_ = ShareBuffer(std::move(buffer)).GetSlice(0, size);
+  received_.reset();
+  return *object_;
 }
 
 ObjectReader ObjectAssembly::CreateReader() const {
   if (received_ == nullptr) return nullptr;
   return [weak_received = std::weak_ptr(received_), object = object_,
           object_size = object_size_](uint64_t offset) -> std::optional<ObjectPart> {
-    const std::shared_ptr<const Bytes> received = weak_received.lock();
+    const std::shared_ptr<const ReceivedBytes> received = weak_received.lock();
     if (received == nullptr) return GetObjectPart(*object, offset);
-    if (offset >= received->size()) return std::nullopt;
-    const ByteSpan part = ByteSpan(*received).subspan(
-        offset, std::min(received->size() - offset, kMaxFramePayloadBytes));
+    if (offset >= received->size) return std::nullopt;
+    const ByteSpan part = received->buffer.span().subspan(
+        offset, std::min(received->size - offset, kMaxFramePayloadBytes));
     return ObjectPart{SharedBytes(Bytes(part.begin(), part.end())), object_size};
   };
 }

@@ -52,10 +52,16 @@ void ObjectReceiver::SetRequests(const ObjectSources& sources) {
   }
   refused_.clear();
   for (auto& [name, source] : sources_) {
+    if (source.changed) {
+      UpdatePoolUse(source.keys, &decltype(source.keys)::value_type::second, source.uses_pool);
+    }
+    const uint64_t route_version = overlay_.GetGatewayRouteVersion(name, source.FindProducer(name));
     const bool is_whole = !source.sequence || source.keys.empty() || epoch_changed ||
-                          source.timer.IsDue(context_.now, overlay_.GetGatewayRouteVersion(name));
+                          source.timer.IsDue(context_.now, route_version);
     if (is_whole || source.changed) Subscribe(name, source, is_whole);
-    if (source.streams[1].is_acknowledgement_withheld) Acknowledge(name, source, true);
+    if (source.GetStream(StreamKind::kBackground).is_acknowledgement_withheld) {
+      Acknowledge(name, source, StreamKind::kBackground);
+    }
   }
   std::erase_if(sources_, [](const auto& entry) { return entry.second.keys.empty(); });
 }
@@ -63,7 +69,7 @@ void ObjectReceiver::SetRequests(const ObjectSources& sources) {
 void ObjectReceiver::Subscribe(const WorkerName& name, Source& source, bool is_whole) {
   Subscription subscription{++sequence_, source.generation, epoch_};
   if (is_whole) {
-    source.timer = {context_.now, overlay_.GetGatewayRouteVersion(name)};
+    source.timer = {context_.now, overlay_.GetGatewayRouteVersion(name, source.FindProducer(name))};
     source.last_request_id = 0;
   } else {
     subscription.base_sequence = source.sequence;
@@ -80,7 +86,7 @@ void ObjectReceiver::Subscribe(const WorkerName& name, Source& source, bool is_w
   source.last_request_id = request_count_;
   source.ended_keys.clear();
   source.changed = false;
-  overlay_.SendThroughGateways(name, std::move(subscription));
+  overlay_.SendThroughGateways(name, source.FindProducer(name), std::move(subscription));
 }
 
 void ObjectReceiver::Restart(const WorkerName& name, Source& source) {
@@ -94,15 +100,18 @@ uint64_t ObjectReceiver::GetReceivedSize(const ObjectKey& key) const {
                                         : requests_.at(key).assembly.GetReceivedSize();
 }
 
-void ObjectReceiver::Acknowledge(const WorkerName& name, Source& source, bool background) {
-  Stream& stream = source.streams[background ? 1 : 0];
+void ObjectReceiver::Acknowledge(const WorkerName& name, Source& source, StreamKind kind) {
+  Stream& stream = source.GetStream(kind);
+  const bool background = kind == StreamKind::kBackground;
   stream.is_acknowledgement_withheld =
       background && std::any_of(source.keys.begin(), source.keys.end(), [&](const auto& entry) {
         return states_.IsBacklogged(entry.second);
       });
   if (stream.is_acknowledgement_withheld) return;
   stream.acknowledged_position = stream.position;
-  overlay_.SendThroughGateways(name, ChunkAck{source.generation, background, stream.position});
+  overlay_.SendThroughGateways(
+      name, source.FindProducer(name),
+      ChunkAck{source.generation, background, stream.position, kind == StreamKind::kDetour});
 }
 
 const ObjectKey* ObjectReceiver::FindKey(const WorkerName& source, const Chunk& chunk) const {
@@ -138,7 +147,8 @@ std::optional<ReceivedObject> ObjectReceiver::OnChunk(const WorkerName& source_n
   }
   Source* source = FindOrNull(sources_, source_name);
   if (source == nullptr || chunk.generation != source->generation) return std::nullopt;
-  Stream& stream = source->streams[chunk.background ? 1 : 0];
+  const StreamKind kind = chunk.GetStreamKind();
+  Stream& stream = source->GetStream(kind);
   const auto key = source->keys.find(chunk.request_id);
   Request* request = key != source->keys.end() ? &requests_.at(key->second) : nullptr;
   if (chunk.position != stream.position || (stream.position > 0 && chunk.stream_id != stream.id) ||
@@ -152,8 +162,10 @@ std::optional<ReceivedObject> ObjectReceiver::OnChunk(const WorkerName& source_n
   }
   stream.id = chunk.stream_id;
   stream.position += payload.size();
-  if (payload.empty() || stream.position - stream.acknowledged_position >= kAcknowledgeEveryBytes) {
-    Acknowledge(source_name, *source, chunk.background);
+  // The window of a detour counts objects.
+  if (payload.empty() || stream.position - stream.acknowledged_position >= kAcknowledgeEveryBytes ||
+      (kind == StreamKind::kDetour && chunk.offset + payload.size() == chunk.object_size)) {
+    Acknowledge(source_name, *source, kind);
   }
   // What was requested before an invalidation may be void, and must not be stored under the new
   // epoch.

@@ -74,7 +74,7 @@ class ObjectReceiver {
   };
   struct Source {
     uint64_t generation = 0;
-    std::array<Stream, 2> streams;
+    std::array<Stream, kStreamKindCount> streams;
     std::map<uint64_t, ObjectKey> keys;  // By request ID.
     // The last subscription, and the changes since.
     std::optional<uint64_t> sequence;
@@ -83,12 +83,19 @@ class ObjectReceiver {
     bool changed = true;
     RefreshTimer timer;  // Of the last whole subscription.
     Time backlog_time = Time::min();
+    bool uses_pool = false;  // See UpdatePoolUse.
+
+    Stream& GetStream(StreamKind kind) { return streams[static_cast<size_t>(kind)]; }
+    // For Overlay::SendThroughGateways. `name` is that of this source.
+    const WorkerName* FindProducer(const WorkerName& name) const {
+      return uses_pool ? &name : nullptr;
+    }
   };
 
   void AddRequest(const ObjectKey& key, Request& request);
   uint64_t GetReceivedSize(const ObjectKey& key) const;
   // Does nothing while the sink is backlogged with a state of the stream.
-  void Acknowledge(const WorkerName& name, Source& source, bool background);
+  void Acknowledge(const WorkerName& name, Source& source, StreamKind kind);
   void Subscribe(const WorkerName& name, Source& source, bool is_whole);
   void Restart(const WorkerName& name, Source& source);
 

@@ -25,6 +25,12 @@ void ObjectSender::OnCredit(const LinkCredit& credit) {
     window->OnCredit(credit);
     SendChunks(credit.site, credit.background);
   }
+  std::set<std::string> detour_sites;
+  for (const auto& [name, subscriber] : subscribers_) {
+    const std::optional<std::string>& site = subscriber.site();
+    if (site && subscriber.GetRelaySite() == credit.site) detour_sites.insert(*site);
+  }
+  for (const std::string& site : detour_sites) SendChunks(site, /*background=*/false);
 }
 
 void ObjectSender::ResumeBlockedSends() {
@@ -44,8 +50,12 @@ std::set<ObjectKey> ObjectSender::Serve(const ObjectOpener& open_object) {
   for (const bool background : {false, true}) {
     for (const std::string& site : sites) SendChunks(site, background);
     for (auto& [name, subscriber] : subscribers_) {
-      const std::optional<std::string>& site = subscriber.site();
-      if (site) subscriber.SendProbeIfDue(background, FindWindow(*site, background));
+      if (!subscriber.site()) continue;
+      for (const StreamKind kind :
+           {StreamKind::kData, StreamKind::kDetour, StreamKind::kBackground}) {
+        if (background != (kind == StreamKind::kBackground)) continue;
+        subscriber.SendProbeIfDue(kind, FindStreamWindow(subscriber, kind));
+      }
     }
   }
   return missing;
@@ -69,17 +79,39 @@ void ObjectSender::ServeObject(const ObjectKey& key, const ObjectOpener& open_ob
 }
 
 LinkWindow* ObjectSender::FindWindow(const std::string& site, bool background) {
-  if (!overlay_.slow_links().Contains(site)) return nullptr;
-  const std::vector<WorkerName> gateways = overlay_.membership().gateways().ListPath(site);
-  if (gateways.empty()) return nullptr;
+  const std::vector<WorkerName> gateways = overlay_.ListLinkPath(site, &context_.GetName());
+  return gateways.empty() ? nullptr : &GetWindow(site, background, gateways.front());
+}
+
+LinkWindow& ObjectSender::GetWindow(const std::string& site, bool background,
+                                    const WorkerName& gateway) {
   const uint32_t window_bytes = context_.options.thresholds.min_link_window_bytes;
   LinkWindow& window = windows_.try_emplace({site, background}, window_bytes).first->second;
-  window.SetGateway(gateways.front());
-  return &window;
+  window.SetGateway(gateway);
+  return window;
+}
+
+LinkWindow* ObjectSender::FindStreamWindow(const Subscriber& subscriber, StreamKind kind) {
+  if (kind != StreamKind::kDetour) {
+    return subscriber.UsesGateways()
+               ? FindWindow(*subscriber.site(), kind == StreamKind::kBackground)
+               : nullptr;
+  }
+  const std::string& relay_site = subscriber.GetRelaySite();
+  const std::vector<WorkerName> gateways = overlay_.membership().gateways().ListPath(relay_site);
+  return gateways.empty() ? nullptr
+                          : &GetWindow(relay_site, /*background=*/false, gateways.front());
 }
 
 void ObjectSender::SendChunks(const std::string& site, bool background) {
-  LinkWindow* const window = FindWindow(site, background);
+  SendStreamChunks(site, background ? StreamKind::kBackground : StreamKind::kData);
+  if (!background && !overlay_.FindRelaySite(site).empty()) {
+    SendStreamChunks(site, StreamKind::kDetour);
+  }
+}
+
+void ObjectSender::SendStreamChunks(const std::string& site, StreamKind kind) {
+  const bool background = kind == StreamKind::kBackground;
   const bool is_remote = site != context_.options.site;
   uint64_t sent_bytes = 0;
   bool is_blocked = false;
@@ -88,20 +120,23 @@ void ObjectSender::SendChunks(const std::string& site, bool background) {
     Subscriber::NextChunk best;
     for (auto& [name, subscriber] : subscribers_) {
       if (subscriber.site() != site) continue;
-      std::optional<Subscriber::NextChunk> next = subscriber.FindNextChunk(background);
+      std::optional<Subscriber::NextChunk> next = subscriber.FindNextChunk(kind);
       if (!next || (receiver != nullptr && best.rank <= next->rank)) continue;
+      const LinkWindow* window = FindStreamWindow(subscriber, kind);
       if (window != nullptr ? !window->IsOpen() : is_remote && !overlay_.IsWritable(name)) {
         is_blocked = true;
+        if (window == nullptr) blocked_classes_.emplace(site, background);
         continue;
       }
       receiver = &subscriber;
       best = *std::move(next);
     }
     if (receiver == nullptr) break;
-    sent_bytes += receiver->SendChunk(background, best.part, best.key, window);
+    sent_bytes += receiver->SendChunk(kind, best.part, best.key, FindStreamWindow(*receiver, kind));
   }
-  if (is_blocked && window == nullptr) blocked_classes_.emplace(site, background);
-  if (is_remote) overlay_.slow_links().RecordSend(site, background, sent_bytes, is_blocked);
+  if (is_remote && kind != StreamKind::kDetour) {
+    overlay_.slow_links().RecordSend(site, background, sent_bytes, is_blocked);
+  }
 }
 
 }  // namespace farpipe

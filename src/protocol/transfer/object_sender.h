@@ -9,7 +9,7 @@
 namespace farpipe {
 
 // Serves subscriptions in chunks, in the order of their deadlines. Chunks for another site leave
-// only as fast as their session, or a slow link's gateway, takes them, so a later, more urgent
+// only as fast as their session, or their link's gateway, takes them, so a later, more urgent
 // object overtakes them.
 class ObjectSender {
  public:
@@ -31,13 +31,22 @@ class ObjectSender {
   std::set<ObjectKey> ServeSubscriber(const WorkerName& name, const ObjectOpener& open_object);
   // The same for the workers that wait for `key`, of which a further part has arrived.
   void ServeObject(const ObjectKey& key, const ObjectOpener& open_object);
+  // See Subscriber::CloseObjects.
+  void CloseObjects(const std::function<bool(const ObjectKey&)>& should_close) {
+    for (auto& [name, subscriber] : subscribers_) subscriber.CloseObjects(should_close);
+  }
 
  private:
   using LinkClass = std::pair<std::string, bool>;  // A site, and Chunk::background.
 
-  // Returns null unless the chunks for `site` pass gateways.
+  // Returns null unless the chunks for `site` pass gateways, at least for some subscribers.
   LinkWindow* FindWindow(const std::string& site, bool background);
+  LinkWindow& GetWindow(const std::string& site, bool background, const WorkerName& gateway);
+  // Returns null unless the chunks of this stream of `subscriber` pass gateways.
+  LinkWindow* FindStreamWindow(const Subscriber& subscriber, StreamKind kind);
+  // The messages that the link does not take now go on its detour, if it has one.
   void SendChunks(const std::string& site, bool background);
+  void SendStreamChunks(const std::string& site, StreamKind kind);
 
   Context& context_;
   Overlay& overlay_;

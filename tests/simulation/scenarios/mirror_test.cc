@@ -1,7 +1,6 @@
 // The end of a run and the status say that a site or a machine can go only while it can.
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "simulation/fenmark_scenario.h"
 #include "store/retention_policy.h"
@@ -92,6 +91,29 @@ TEST_F(MirrorTest, AShortOutageOrARestartAtTheEndDelaysTheExit) {
     ASSERT_TRUE(RunUntilExit(ListSiteMachines("a")));
     EXPECT_THAT(ListCompleteSteps(ListSiteMachines("b")), Contains(Step(4))) << restarts;
   }
+}
+
+// Both holders of stage 0's snapshots are down when a site returns for its copies.
+TEST_F(MirrorTest, TheEndWaitsForHoldersThatRestart) {
+  Scenario scenario = CreateScenario(12, 2, {"a0", "a0x", "a1", "b0"});
+  scenario.config.runtime.snapshot_every = 2;
+  scenario.config.runtime.keep_snapshots = 6;
+  Cluster& cluster = StartCluster(std::move(scenario));
+  cluster.RunUntilCommit(Step(1));
+  cluster.IsolateSite("b");
+  cluster.RunUntilCommit(Step(12));
+  cluster.HealNetwork();
+  Machine& target = cluster.GetMachine("b0");
+  ASSERT_TRUE(cluster.RunUntil(
+      [&] { return ListCompleteSteps(ListSiteMachines("b"), Step(12)).contains(Step(12)); }, 60s));
+  ASSERT_FALSE(ListCompleteSteps(ListSiteMachines("b")).contains(Step(4)));
+  for (const char* name : {"a0", "a0x"}) cluster.KillWorker(cluster.GetMachine(name));
+  cluster.RunFor(12s);
+  ASSERT_FALSE(target.outcome);
+  cluster.StartAllWorkers();
+  ASSERT_TRUE(RunUntilExit(cluster.ListMachines()));
+  EXPECT_FALSE(target.outcome.value().is_unmirrored) << target.outcome->message;
+  EXPECT_THAT(ListCompleteSteps(ListSiteMachines("b")), Contains(Step(4)));
 }
 
 TEST_F(MirrorTest, BothSidesSayWhyASiteThatIsAwayLacksTheFinalStep) {
@@ -258,8 +280,8 @@ TEST_F(MirrorTest, AnAuditDoesNotWaitForAReplicaThatKeepsRestarting) {
   EXPECT_GE(cluster.checker().GetCommitStep(), Step(8));
 }
 
-// Expected to fail (A5): no other machine has the memory to audit stage 1.
-TEST_F(MirrorTest, AnAuditDoesNotWaitForAnIrreplaceableReplicaThatKeepsRestarting) {
+// No other machine has the memory to audit stage 1.
+TEST_F(MirrorTest, AnAuditWaitsForAnIrreplaceableReplicaThatKeepsRestarting) {
   Scenario scenario = CreateScenario(100, 2, {"a0", "a0x", "b1", "b1x"});
   scenario.costs.site_mbit_per_second = 100;
   scenario.max_stage_counts = {{"a0", 1}, {"a0x", 1}};
@@ -270,7 +292,7 @@ TEST_F(MirrorTest, AnAuditDoesNotWaitForAnIrreplaceableReplicaThatKeepsRestartin
     cluster.StartWorker(cluster.GetMachine("b1x"));
     cluster.RunFor(1500ms);
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_GE(cluster.checker().GetCommitStep(), Step(8)), "GetCommitStep");
+  EXPECT_LT(cluster.checker().GetCommitStep(), Step(8));
 }
 
 // The parameter is the seed of the layout and the faults.

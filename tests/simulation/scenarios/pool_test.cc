@@ -92,18 +92,30 @@ TEST_F(PoolTest, ASiteWithASlowStageIsCloseToItsLimit) {
             0.75);
 }
 
-TEST_F(PoolTest, BalancedStagesGetNoGuestsAndRepeatLittleWork) {
+// Gives stages 0 to 6 equal speeds, and stage 7's workers `last_stage_speed` each.
+void ExpectLittleRepeatedWork(Cluster& cluster, double last_stage_speed) {
   for (const char* name : {"s2a", "s2b", "s5a", "s5b"})
-    cluster_.GetMachine(name).worker.speed = 1.25;
+    cluster.GetMachine(name).worker.speed = 1.25;
+  for (const char* name : {"s7a", "s7b", "s7c", "s7d"})
+    cluster.GetMachine(name).worker.speed = last_stage_speed;
   const auto count_encodings = [&](Step step) {
-    cluster_.RunUntilCommit(step);
-    return static_cast<double>(cluster_.checker().GetEventCounts().at(EventKind::kEncode));
+    cluster.RunUntilCommit(step);
+    return static_cast<double>(cluster.checker().GetEventCounts().at(EventKind::kEncode));
   };
-  cluster_.StartAllWorkers();
+  cluster.StartAllWorkers();
   const double earlier_count = count_encodings(kSettledStep);
   // A microbatch has two messages at each of seven boundaries.
   EXPECT_LE(count_encodings(kSettledStep + 8) - earlier_count, 1.07 * 8 * 64 * 14);
+}
+
+TEST_F(PoolTest, BalancedStagesGetNoGuestsAndRepeatLittleWork) {
+  ExpectLittleRepeatedWork(cluster_, 0.625);
   EXPECT_EQ(CountReplicas(cluster_), 24);
+}
+
+TEST_F(PoolTest, ASiteWithSpareSpeedAddsFewGuestsAndRepeatsLittleWork) {
+  ExpectLittleRepeatedWork(cluster_, 1);
+  EXPECT_LE(CountReplicas(cluster_), 27);
 }
 
 TEST_F(PoolTest, ASlowWorkerLosesItsRoleAndRegainsIt) {

@@ -77,6 +77,7 @@ class RecoveryTest : public testing::Test {
 };
 
 TEST_F(RecoveryTest, StopNamesOnlyWorkersThatWereLostRecently) {
+  allows_guests_ = false;
   Cluster& cluster = StartCluster("fenmark", Step(2));
   for (const char* name : {"s7a", "s7b", "s7c", "s7d"})
     cluster.KillWorker(cluster.GetMachine(name));
@@ -162,6 +163,7 @@ TEST_F(RecoveryTest, OneSiteWithEveryStageGoesOnAlone) {
 }
 
 TEST_F(RecoveryTest, AnUnreachableStageStallsTheRunIsNamedAndResumes) {
+  allows_guests_ = false;
   Cluster& cluster = StartCluster("fenmark", Step(3));
   for (const char* name : {"s5a", "s5b"}) cluster.CutPower(cluster.GetMachine(name));
   cluster.RunFor(5s);

@@ -4,6 +4,7 @@
 
 #include "protocol/commit/stage_committer.h"
 #include "protocol/durability/copy_planner.h"
+#include "protocol/durability/second_site.h"
 #include "protocol/replica/replica_set.h"
 #include "protocol/termination.h"
 #include "simulation/null_host.h"
@@ -167,6 +168,36 @@ TEST(RestartTest, AReportFromBeforeTheLastTwoCommitsCountsAsMissing) {
     committer.CollectEvidence(record.step);
     EXPECT_EQ(committer.evidence().replicas.at(0).has_report, expects_report);
   }
+}
+
+// The replica had step 1 when it reported, and may have computed step 2 before its commit.
+TEST(RestartTest, ALateReportOfACurrentReplicaDoesNotWaiveTheSecondSite) {
+  LoneWorker worker(1);
+  Context& context = worker.context;
+  const Membership& membership = worker.overlay.membership();
+  Disk disk(context);
+  Ledger ledger(context, worker.overlay, disk);
+  InvalidationLog invalidations(context);
+  LeaderInboxes inboxes(context, membership);
+  StageCommitter committer(context, Stage(0), membership, ledger, invalidations, inboxes);
+  CommitRecord record;
+  record.parent_digest = context.options.run_id;
+  record.state_digests.resize(1);
+  while (record.step < Step(2)) {
+    ++record.step;
+    ledger.OnUpdate("a", {{record}, record.step});
+    record.parent_digest = ComputeCommitDigest(record);
+  }
+  const auto allows_one_site = [&](Step agreed_step, Step held_step) {
+    inboxes.inventories.Store({.source = "a", .incarnation = 1},
+                              {.agreed_step = agreed_step, .highest_held_step = held_step});
+    committer.CollectEvidence(record.step);
+    return HasSecondSite(committer.evidence(), {{"b", "remote"}, {"c", "remote"}}, record.step);
+  };
+  EXPECT_FALSE(allows_one_site(Step(1), Step(1)));
+  EXPECT_TRUE(allows_one_site(Step(1), Step(0)));
+  EXPECT_TRUE(allows_one_site(Step(2), Step(1)));
+  EXPECT_FALSE(allows_one_site(Step(2), Step(2)));
 }
 
 }  // namespace

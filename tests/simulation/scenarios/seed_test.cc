@@ -18,6 +18,14 @@ TEST(SeedTest, AWrongStateOfACommittedStepDoesNotEndTheRun) {
   EXPECT_THAT(RunSeeds(2321683, 1, 1, TraceLevel::kNone).failures, testing::IsEmpty());
 }
 
+TEST(SeedTest, DividedUpdatesAreSafeAndLiveWithAFaultyMachine) {
+  EXPECT_THAT(
+      RunSeeds(0, 16, CountAvailableCpus(), TraceLevel::kNone, HardwareFaults::kFaultyMachine,
+               /*divides_updates=*/true)
+          .failures,
+      testing::IsEmpty());
+}
+
 TEST(SeedTest, ASeedRepeatsExactly) {
   const SeedResults first = RunSeeds(100, 12, 1, TraceLevel::kNone);
   const SeedResults second = RunSeeds(100, 12, 2, TraceLevel::kNone);

@@ -21,8 +21,10 @@ class SlowNetworkTest : public testing::TestWithParam<WorkerName> {
     cluster_.network().SetFrameFilter([this](const WorkerName& source, const Frame& frame) {
       const auto packet = Deserialize<Packet>(frame.header.span(), "frame header");
       if (const auto* update = std::get_if<WorkerInfoUpdate>(&packet.message)) {
-        for (const auto& [worker_info, neighbors] : update->records) {
-          if (worker_info.name != source) continue;
+        for (const EncodedLinkState& encoded : update->records) {
+          if (encoded.name != source) continue;
+          const auto [worker_info, neighbors] =
+              Deserialize<LinkStateRecord>(encoded.record, "record");
           slow_workers_.erase(source);
           if (worker_info.has_slow_network) slow_workers_.insert(source);
         }

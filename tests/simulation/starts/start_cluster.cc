@@ -136,7 +136,14 @@ void StartCluster::ScheduleEvent(Duration max_delay, std::function<void()> event
 }
 
 Hello StartCluster::CreateHello(const std::string& name) {
-  const Process& process = machines_.at(name).process.value();
+  Process& process = machines_.at(name).process.value();
+  if (process.is_running) {
+    std::map<std::string, WorkerName> names;
+    for (const std::string& address : process.arguments.join_addresses) {
+      if (address == name || process.sessions.contains(address)) names[address] = address;
+    }
+    process.selector.SetJoinedWorkers(std::move(names));
+  }
   return {name,
           process.incarnation,
           (now_ - process.start_time).count(),
@@ -200,6 +207,7 @@ void StartCluster::AnswerDial(const Hello& hello, const std::string& address) {
     server->selector.OnOtherProtocolVersion();
     return FailDial(hello, address, ConnectFailure::kMismatch, "the protocol version differs");
   }
+  ++machines_.at(address).handshake_count;
   const Hello answer = CreateHello(address);
   const bool is_accepted = DeliverHello(address, hello, /*is_dialled=*/false).empty();
   ScheduleEvent(kMaxLatency, [this, hello, answer, is_accepted] {

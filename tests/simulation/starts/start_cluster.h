@@ -48,6 +48,7 @@ class StartCluster {
     std::optional<Process> process;
     int partition_index = 0;
     std::string exit_error;
+    int handshake_count = 0;  // Of the connections that it has accepted.
   };
 
   explicit StartCluster(uint64_t seed) : random_(seed) {}

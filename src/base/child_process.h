@@ -16,6 +16,8 @@ struct ProcessOptions {
   int output_descriptor = -1;            // Replaces stdout and stderr unless negative.
   std::vector<int> inherited_descriptors;
   int nice_increment = 0;
+  // Also those without FD_CLOEXEC, such as a worker's locks. The standard streams stay open.
+  bool closes_other_descriptors = false;
 };
 
 struct ExitStatus {
@@ -38,6 +40,7 @@ class ChildProcess {
 
   pid_t pid() const { return pid_; }
   void Kill() const;
+  void Terminate() const;  // Sends SIGTERM.
   // Returns nothing while the child is alive.
   std::optional<ExitStatus> PollExitStatus() const;
   ExitStatus WaitForExit() const;

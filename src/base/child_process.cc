@@ -1,4 +1,4 @@
-#include "launcher/child_process.h"
+#include "base/child_process.h"
 
 #include <fcntl.h>
 #include <sched.h>
@@ -9,7 +9,7 @@
 
 #include <csignal>
 
-#include "launcher/file_descriptor.h"
+#include "base/file_descriptor.h"
 
 namespace farpipe {
 namespace {
@@ -49,6 +49,7 @@ ChildProcess::ChildProcess(const ProcessOptions& options) {
       dup2(options.output_descriptor, STDOUT_FILENO);
       dup2(options.output_descriptor, STDERR_FILENO);
     }
+    if (options.closes_other_descriptors) close_range(STDERR_FILENO + 1, ~0U, CLOSE_RANGE_CLOEXEC);
     for (const int descriptor : options.inherited_descriptors) fcntl(descriptor, F_SETFD, 0);
     execvpe(arguments[0], arguments.data(), environment.data());
     [[maybe_unused]] const ssize_t written_bytes =
@@ -76,6 +77,8 @@ ChildProcess::~ChildProcess() {
 }
 
 void ChildProcess::Kill() const { killpg(pid_, SIGKILL); }
+
+void ChildProcess::Terminate() const { kill(pid_, SIGTERM); }
 
 std::optional<ExitStatus> ChildProcess::PollExitStatus() const { return WaitForStatus(WNOHANG); }
 

@@ -1,0 +1,21 @@
+# Finding tests that fail by chance
+
+**Problem.** The full CI failed twice on another machine, each time in one of about 2,000 Python tests that had passed here. A rerun until it passes would hide such a cause.
+
+**Method.** The suite ran four times on 32 cores of a 2.1 GHz Xeon, mostly at a load of 100 to 220. Twice more, the end-to-end tests ran with a delay after each successful `wait_until`,
+as if the test's process were starved while the workers were not. A pytest plugin wrapped that function, with 0 to 2 s in the first run and 0.7 or 1.5 s in the second.
+
+| found by | test | cause | fix |
+| --- | --- | --- | --- |
+| The other machine | `test_thousands_of_snapshots_do_not_stall_a_run` | The event loop was saturated ([A21](bug-a21-message-sizes.md)) | In the product |
+| Load | `test_other_workers_continue_without_a_paused_one` | A paused worker obeyed a stale order to copy (F310) | In the product. No deterministic test has it |
+| Load, by its duration | `test_doubling_the_ratio_keeps_the_loss_within_one_percent` | It took 179 s, with a limit of 180 s per command | The limit for long commands |
+| Delays | `test_a_worker_with_a_full_disk_follows_a_fork` | Its fork's origin expired | In the test |
+| The second run with delays | `test_wall_clock_skew_and_jumps_affect_nothing` | `launch` failed on the lock of a worker that it had not started (A311) | In the product, with a deterministic test |
+| A loaded run under ASan | `test_a_snapshot_is_annealed_with_its_optimizer_state` | OpenSSL's cleanup at exit raced with the archiver's detached thread, whose error state then leaked | In the product: `main` turns that cleanup off. A preloaded library that delays each thread's end showed the same leak before, and none after; it is not in the suite |
+
+Four of the six were bugs of the product. Each kind of run found something that the others had not, so more probably remain.
+
+**Not tried.** Running the builds under `SCHED_IDLE` would calm the end-to-end tests, but they already have a higher priority, and the load is what found F310.
+Most of the CI's CPU time is compiling four builds and running clang-tidy, which takes about 22 s per file here, mostly in system headers. Checking several files as one
+translation unit would save most of that, but their anonymous namespaces would collide.

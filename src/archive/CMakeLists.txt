@@ -1,0 +1,1 @@
+farpipe_add_library(archive farpipe_store farpipe_objects)

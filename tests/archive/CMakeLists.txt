@@ -1,0 +1,1 @@
+farpipe_add_test(archive farpipe_archive test_support)
