@@ -22,14 +22,20 @@ from s3_requests import ACCESS_KEY_ID, BUCKET, SECRET_ACCESS_KEY, send_request  
 START_TIMEOUT_SECONDS = 180
 
 
-def find_free_ports() -> dict[str, int]:
-    """Returns a port for each option of `weed server` that names one."""
-    options = [f"{server}.port{suffix}" for server in ("master", "volume", "filer", "s3")
-               for suffix in ("", ".grpc")]
-    with contextlib.ExitStack() as stack:
-        ports = [stack.enter_context(socket.create_server(("127.0.0.1", 0))).getsockname()[1]
-                 for _ in options]
-    return dict(zip(options, ports))
+def reserve_ports(stack: contextlib.ExitStack) -> dict[str, int]:
+    """Returns a port for each option of `weed server` that names one.
+
+    Until `stack` closes, the kernel assigns these ports to no other socket. The server can still
+    bind them, because it sets SO_REUSEADDR too, and the reserving sockets do not listen.
+    """
+    ports = {}
+    for server in ("master", "volume", "filer", "s3"):
+        for option in (f"{server}.port", f"{server}.port.grpc"):
+            reserved_socket = stack.enter_context(socket.socket())
+            reserved_socket.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+            reserved_socket.bind(("127.0.0.1", 0))
+            ports[option] = reserved_socket.getsockname()[1]
+    return ports
 
 
 def start_server(weed_path: str, directory: pathlib.Path,
@@ -61,9 +67,9 @@ def main() -> int:
     if len(sys.argv) < 3:
         sys.exit(__doc__)
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))  # Ends the server too.
-    ports = find_free_ports()
-    endpoint = f"http://127.0.0.1:{ports['s3.port']}"
-    with tempfile.TemporaryDirectory() as name:
+    with tempfile.TemporaryDirectory() as name, contextlib.ExitStack() as stack:
+        ports = reserve_ports(stack)
+        endpoint = f"http://127.0.0.1:{ports['s3.port']}"
         server = start_server(sys.argv[1], pathlib.Path(name), ports)
         try:
             deadline = time.monotonic() + START_TIMEOUT_SECONDS

@@ -6,7 +6,7 @@ import pytest
 
 from launched_run import (FIXED_STAGES, TIMEOUT_SECONDS, VOCAB_SIZE, create_fault, create_worker,
                           create_workers, generate_tokens, read_tree, run_farpipe, wait_until,
-                          write_shard)
+                          write_secret, write_shard)
 
 
 def check_refusal(run, expected_text, *arguments):
@@ -99,8 +99,7 @@ def test_worker_with_a_wrong_secret_or_of_another_run_is_refused(run, cause):
     run.start_launch()
     wait_until(run.read_faults, "stage 2 is removed")
     if cause == "secret":
-        (run.directory / "other_secret").touch(0o600)
-        (run.directory / "other_secret").write_text("0123456789abcdef" * 4)
+        write_secret(run.directory / "other_secret")
         worker = run.start_worker("stranger", 2, secret_path=run.directory / "other_secret")
     else:
         worker = run.start_worker("stranger", 2, "--set", "training.seed=2")
@@ -113,8 +112,7 @@ def test_worker_with_a_wrong_secret_or_of_another_run_is_refused(run, cause):
 
 def test_unreachable_join_address_is_named(run):
     run.configure([create_worker("a", 0)])
-    (run.directory / "secret").touch(0o600)
-    (run.directory / "secret").write_text("0123456789abcdef" * 4)
+    write_secret(run.directory / "secret")
     with socket.socket() as reserved_socket:  # Bound but not listening, so it refuses connections.
         reserved_socket.bind(("127.0.0.1", 0))
         address = f"127.0.0.1:{reserved_socket.getsockname()[1]}"

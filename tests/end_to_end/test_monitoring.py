@@ -13,7 +13,7 @@ import subprocess
 
 import pytest
 from launched_run import (ENDLESS_RUN, FIXED_STAGES, TIMEOUT_SECONDS, check_success, create_fault,
-                          create_workers, run_farpipe, wait_for_monitor, wait_until)
+                          create_workers, run_farpipe, wait_for_monitor, wait_until, write_secret)
 from prometheus_client.parser import text_string_to_metric_families
 
 PEER_PYTHON = os.environ.get("FARPIPE_PEER_PYTHON")
@@ -137,8 +137,7 @@ def test_stop_ends_both_sides_of_a_partition(run):
 def test_idle_connections_leave_descriptors_for_saving(run):
     run.configure(create_workers([1]), {**ENDLESS_RUN, "model.layers_per_stage": [1]})
     secret_path = run.directory / "secret"
-    secret_path.touch(0o600)
-    secret_path.write_text("0123456789abcdef")
+    write_secret(secret_path)
     worker = run.start_worker("a", 0, join=[""], secret_path=secret_path)
     log_path = run.directory / "a.log"
     monitor_address = wait_for_monitor(log_path)

@@ -8,7 +8,7 @@ import tempfile
 
 import pytest
 from launched_run import (BINARY, TIMEOUT_SECONDS, LaunchedRun, check_success, read_json_lines,
-                          run_farpipe)
+                          run_farpipe, write_secret)
 
 UNPRIVILEGED_ID = 65534
 
@@ -27,8 +27,7 @@ def test_worker_commits_below_a_directory_that_it_cannot_list(public_directory):
     run.configure([], {"model.layers_per_stage": [1], "training.steps": 2})
     shutil.copy(BINARY, directory / "farpipe")
     (directory / "state").mkdir()
-    (directory / "secret").touch(0o600)
-    (directory / "secret").write_text("0123456789abcdef" * 4)
+    write_secret(directory / "secret")
     identity = {}
     if os.geteuid() == 0:
         identity = {"user": UNPRIVILEGED_ID, "group": UNPRIVILEGED_ID, "extra_groups": []}

@@ -8,7 +8,8 @@ import shutil
 
 import pytest
 from fork_helpers import evaluate, fork_directory, list_pins, read_commits, read_loss_curve
-from launched_run import check_success, read_json_lines, read_tree, run_farpipe, wait_until
+from launched_run import (check_success, read_json_lines, read_tree, run_farpipe, wait_until,
+                          write_secret)
 from released_layouts import LAYOUTS, STAGES, extract_layout
 from run_layout import get_run_directory, list_checkpoint_paths, read_history
 from worker_cluster import FixedAddressGroup
@@ -59,8 +60,7 @@ def test_readers_open_a_layout_on_a_read_only_disk(run, faults, name):
     assert "step 25 before a rollback: stages 0 1, pinned in run 0" in list_pins(*directories)
     assert "step 30 before a rollback: stages 0 1, pinned in run 0" in list_pins(*directories)
     if not name.startswith("train"):
-        (run.directory / "secret").write_text("a secret of enough characters")
-        (run.directory / "secret").chmod(0o600)
+        write_secret(run.directory / "secret")
         status = run_farpipe("status", directories[0], "--json", "--secret-file",
                              run.directory / "secret")
         assert json.loads(status.stdout)["last_commit"]["step"] >= 35

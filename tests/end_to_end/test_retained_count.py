@@ -1,6 +1,7 @@
 """Workers refuse settings whose retained checkpoints would not fit a report to the leader."""
 
-from launched_run import ENDLESS_RUN, TIMEOUT_SECONDS, check_success, create_workers, run_farpipe
+from launched_run import (ENDLESS_RUN, TIMEOUT_SECONDS, check_success, create_workers, run_farpipe,
+                          write_secret)
 
 LIMIT_TEXT = "a worker can retain at most 1500 checkpoints per stage"
 ONE_STAGE = {"model.layers_per_stage": [1], "checkpoint.snapshot_every": 1}
@@ -9,8 +10,7 @@ ONE_STAGE = {"model.layers_per_stage": [1], "checkpoint.snapshot_every": 1}
 def check_worker(run, keep_snapshots):
     """Returns the result of a worker's dry run, whose state directory need not exist."""
     secret_path = run.directory / "secret"
-    secret_path.write_text("0123456789abcdef" * 4)
-    secret_path.chmod(0o600)
+    write_secret(secret_path)
     return run_farpipe("worker", run.config_path, "--name", "s0a", "--stage", 0, "--dry-run",
                        "--state-dir", run.get_worker_directory("s0a"), "--listen", "127.0.0.1:0",
                        "--site", "east", "--secret-file", secret_path,

@@ -7,7 +7,7 @@ import signal
 
 import pytest
 
-from launched_run import LaunchedRun, read_json_lines, wait_until
+from launched_run import LaunchedRun, read_json_lines, wait_until, write_secret
 from trained_run import (call_client, export_model, prepare_corpus, requires_transformers,
                          run_training, train_model)
 
@@ -84,8 +84,7 @@ def truncate_file(path):
     (overwrite_tensors, "changed after the run started"), (truncate_file, "is truncated")])
 def test_weights_that_change_after_the_start_never_commit(directory, tmp_path, change_file,
                                                           message):
-    (tmp_path / "secret").touch(0o600)
-    (tmp_path / "secret").write_text("0123456789abcdef" * 4)
+    write_secret(tmp_path / "secret")
     weights = shutil.copytree(directory / "export", tmp_path / "weights")
     run = LaunchedRun(tmp_path)
     run.configure([], {**SUBSPACE, "model.vocab_size": 400})

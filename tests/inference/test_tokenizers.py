@@ -6,7 +6,7 @@ import shutil
 import struct
 
 from launched_run import (ENDLESS_RUN, LaunchedRun, check_success, read_json_lines, run_farpipe,
-                          wait_until)
+                          wait_until, write_secret)
 from trained_run import (PEER_PYTHON, TEXT_PATH, UNCOMPRESSED, VOCAB_SIZE, call_client,
                          export_model, prepare_corpus, requires_transformers, run_training,
                          train_model)
@@ -198,8 +198,7 @@ def test_new_worker_records_the_tokenizer_and_serves_it(tmp_path):
     prepare_corpus(tmp_path)
     check_success(run_farpipe("prepare", "/usr/share/common-licenses/Apache-2.0", "--vocab-size",
                               VOCAB_SIZE, "--output", tmp_path / "other"))
-    (tmp_path / "secret").touch(0o600)
-    (tmp_path / "secret").write_text("0123456789abcdef" * 4)
+    write_secret(tmp_path / "secret")
     run = LaunchedRun(tmp_path)
     run.configure([], {**SETTINGS, **ENDLESS_RUN, "model.layers_per_stage": [1],
                        "model.vocab_size": 2 * VOCAB_SIZE, "data.train": "corpus/train_*.bin"})
