@@ -114,6 +114,7 @@ void PrintResult(const ForkResult& result, const ForkRequest& request) {
     fmt::print(stderr, "farpipe: warning: {}\n", warning);
   }
   fmt::print("{}\n", DescribeFork(result.history));
+  fmt::print("{}", result.data_description);
   fmt::print("{}", result.expiring_steps);
   if (result.is_repeated) {
     fmt::print("It is the current run already, so no fork was made.\n");

@@ -74,10 +74,12 @@ class ClusterFork {
     if (!request_.step) CheckLastCommitIsKnown();
     if (!request_.step) CheckAbsentWorkersAreNotAhead();
     const RunHistory history = history_;
-    if (!request_.file_config.data.train.empty() ||
+    if (request_.takes_parent_data ||
+        std::ranges::any_of(request_.file_config.given_settings, IsDataSetting) ||
         std::ranges::any_of(ReadOverrides(request_.overrides).given_settings, IsDataSetting)) {
       request_.inputs = FetchInputs();
     }
+    request_.query_workers = std::bind_front(&ClusterFork::QueryForkData, this);
     const ForkPlan plan(request_, history, checked_commit);
     plan.AppendFork(checked_commit, last_step_, result_);
     if (!result_.is_repeated) CheckWorkers(plan.tokenizer());
@@ -100,6 +102,16 @@ class ClusterFork {
   }
 
  private:
+  std::map<WorkerName, ForkDataReply> QueryForkData(const ForkDataQuery& query) {
+    std::map<WorkerName, ForkDataReply> replies;
+    QueryWorkers([&](const WorkerRoute& route) {
+      ForkDataReply reply = client_.QueryForkData(route, query);
+      const std::lock_guard lock(mutex_);
+      replies[route.name] = std::move(reply);
+    });
+    return replies;
+  }
+
   // Asks until a worker has the list of the current run.
   InputRecord FetchInputs() const {
     InputRecord record;

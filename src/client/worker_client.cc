@@ -95,6 +95,13 @@ ForkCheck WorkerClient::CheckFork(const WorkerRoute& route, const RunHistory& hi
       "reply of worker " + route.name);
 }
 
+ForkDataReply WorkerClient::QueryForkData(const WorkerRoute& route,
+                                          const ForkDataQuery& query) const {
+  return Deserialize<ForkDataReply>(
+      SendOnRoute(route, Serialize(Query(query)), kQueryHandlerTimeout),
+      "reply of worker " + route.name);
+}
+
 void WorkerClient::StartFork(const WorkerRoute& route, const RunHistory& history,
                              uint64_t lease_id) const {
   SendOnRoute(route, Serialize(Query(ForkQuery{history, lease_id})), kSwitchTimeout);

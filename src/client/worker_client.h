@@ -6,6 +6,7 @@
 
 #include "config/run_history.h"
 #include "data/input_record.h"
+#include "fork/fork_files.h"
 #include "fork/stage_capacity.h"
 #include "status/status_document.h"
 #include "status/status_report.h"
@@ -69,7 +70,7 @@ struct AddressedQuery {
 };
 using Query =
     std::variant<StatusQuery, CheckpointQuery, ForkInventoryQuery, ForkQuery, ForkCheckQuery,
-                 InputsQuery, AddressedQuery, LeaseQuery, PinQuery, ForgetQuery>;
+                 InputsQuery, AddressedQuery, LeaseQuery, PinQuery, ForgetQuery, ForkDataQuery>;
 
 struct WorkerRoute {
   WorkerName name;
@@ -118,6 +119,8 @@ class WorkerClient {
   ForkInventory FetchForkInventory(const WorkerRoute& route, bool delays_stop) const;
   // Changes nothing. It takes as long as the worker needs to read data that is new to it.
   ForkCheck CheckFork(const WorkerRoute& route, const RunHistory& history) const;
+  // Changes nothing, and takes as long as CheckFork.
+  ForkDataReply QueryForkData(const WorkerRoute& route, const ForkDataQuery& query) const;
   // Returns once the worker has durably recorded the fork. It then restarts in it. It refuses
   // unless RetentionLease::RenewForFork has recently renewed the lease with `lease_id`.
   void StartFork(const WorkerRoute& route, const RunHistory& history, uint64_t lease_id) const;

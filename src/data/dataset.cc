@@ -1,7 +1,6 @@
 #include "data/dataset.h"
 
 #include <algorithm>
-#include <cmath>
 #include <map>
 #include <numeric>
 #include <set>
@@ -11,6 +10,7 @@
 #include "data/corpus_directory.h"
 #include "data/data_pattern.h"
 #include "data/mixture_record.h"
+#include "data/source_weights.h"
 #include "data/tokenizer_record.h"
 #include "data/window_order.h"
 
@@ -39,22 +39,6 @@ void CheckTokenCount(int64_t token_count, std::string_view name, const SamplingS
   if (token_count > settings.sequence_length) return;
   throw Error("{} has {} tokens, but training.sequence_length ({}) needs at least {}", name,
               token_count, settings.sequence_length, settings.sequence_length + 1);
-}
-
-// Returns the weights as integers, which are equal for all multiples of `train_weights`.
-std::vector<uint64_t> QuantizeWeights(const DataSources& sources) {
-  const std::vector<double>& weights = sources.train_weights;
-  if (weights.size() != sources.train_patterns.size()) {
-    throw Error("data.train_weights has {} entries, but data.train has {}", weights.size(),
-                sources.train_patterns.size());
-  }
-  const double sum = std::accumulate(weights.begin(), weights.end(), 0.0);
-  if (!(sum > 0)) throw Error("data.train_weights must have an entry above 0");
-  std::vector<uint64_t> quantized;
-  quantized.reserve(weights.size());
-  for (const double weight : weights)
-    quantized.push_back(std::llround(std::ldexp(weight / sum, 32)));
-  return quantized;
 }
 
 void CheckFilesAreDistinct(const std::vector<Shard>& shards, std::string_view setting_name) {
@@ -131,7 +115,11 @@ FileSelection MatchDataFiles(const DataSources& sources) {
   CheckDirectories(sources);
   FileSelection selection;
   if (!sources.train_weights.empty()) {
-    const std::vector<uint64_t> weights = QuantizeWeights(sources);
+    if (sources.train_weights.size() != sources.train_patterns.size()) {
+      throw Error("data.train_weights has {} entries, but data.train has {}",
+                  sources.train_weights.size(), sources.train_patterns.size());
+    }
+    const std::vector<uint64_t> weights = QuantizeSourceWeights(sources.train_weights);
     for (size_t i = 0; i < weights.size(); ++i) {
       if (weights[i] == 0) continue;
       selection.push_back(

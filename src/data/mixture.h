@@ -25,6 +25,7 @@ using Mixture = std::vector<MixtureSource>;
 struct TokenRange {
   int64_t start = 0;
   int64_t token_count = 0;
+  FARPIPE_FIELDS(start, token_count)
   bool operator==(const TokenRange&) const = default;
 };
 
@@ -34,6 +35,7 @@ struct SourceGrowth {
   Digest digest;
   int64_t earlier_size_tokens = 0;
   std::vector<TokenRange> added_ranges;  // In the grown source, ascending.
+  FARPIPE_FIELDS(earlier_digest, digest, earlier_size_tokens, added_ranges)
 };
 
 // How far a source had been read when a fork added files to it.

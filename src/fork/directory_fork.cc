@@ -53,7 +53,9 @@ PinInventory ReadOutputInventory(const fs::path& output_directory) {
 void CheckForkData(const RunHistory& history, const fs::path& directory) {
   const RunRecord& fork = history.back();
   Config config{.data = ReadOverrides(fork.data_overrides).data};
-  if (config.data.train.empty()) config.data = FindRunData(history, fork.parent_index, directory);
+  if (config.data.train.empty()) {
+    config.data = FindRunData(history, fork.parent_index, directory, {}).table;
+  }
   if (ReadCommandData(config, {history.at(fork.parent_index)}, directory) != fork.data_digest)
     return;
   OpenRunInputs(FollowHistory(config, history), directory);

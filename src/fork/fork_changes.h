@@ -3,15 +3,16 @@
 // What the arguments of `farpipe fork` change in the run that a fork is based on.
 
 #include <filesystem>
+#include <functional>
+#include <map>
 #include <optional>
 #include <set>
 #include <string>
 #include <vector>
 
 #include "config/config.h"
-#include "data/data_tokenizer.h"
-#include "data/token_file_list.h"
 #include "fork/command_check.h"
+#include "fork/fork_files.h"
 
 namespace farpipe {
 
@@ -27,32 +28,12 @@ struct ForkRequest {
   std::string run;                         // The value of --run, or empty.
   std::filesystem::path record_directory;  // That of OpenRunInputs. Empty for an address.
   InputRecord inputs;                      // What an address's workers have recorded.
+  // Asks the workers of a running cluster. Null for a run that has stopped.
+  std::function<std::map<std::string, ForkDataReply>(const ForkDataQuery&)> query_workers;
   bool takes_parent_data = false;
   bool is_forced = false;
   bool is_dry_run = false;
 };
-
-struct DataIdentity {
-  Digest digest;
-  Mixture mixture;
-  DataTokenizer tokenizer;         // Empty if it is unknown.
-  TokenFileList file_list;         // Empty if the files were not opened.
-  std::string file_mismatch;       // See SelectedData.
-  bool has_ignored_files = false;  // The patterns match other files too.
-  std::vector<SourceGrowth> growths;
-  TokenFileList base_file_list;  // Of the fork's base run. Empty if it is unknown.
-};
-
-// Reads the data that `config`, a result of ReadConfig, names for a fork of `history`.
-// `record_directory` is that of OpenRunInputs, so other files are ignored if the rest is the data
-// of a run of `history`.
-DataIdentity IdentifyData(Config config, const RunHistory& history,
-                          const std::filesystem::path& record_directory);
-
-// Returns the [data] table of the run at `run_index`, as `history` or `directory` records it, or an
-// empty one. Paths that hold other data do not count, and those that cannot be read come last.
-DataConfig FindRunData(const RunHistory& history, int run_index,
-                       const std::filesystem::path& directory);
 
 // Throws Error if the last fork of `history` changes the data, whose `tokenizer` is not one that
 // workers have recorded for the run. The worker that opens the data may have no such record.
@@ -67,7 +48,11 @@ struct ForkChanges {
   std::set<std::string> overridden_settings;  // The names that --set gives.
   bool adds_chat_template = false;  // The data has the base run's tokens, and a template too.
   std::vector<std::string> notes;   // About the values of CONFIG that are left out.
+  std::string data_description;     // The current run's data and the fork's, if they differ.
 };
+
+// Returns the note about the "table.key = value" `line` of CONFIG that a fork leaves out.
+std::string DescribeReplacedSetting(const std::string& line);
 
 // --set names each value that it gives. So does CONFIG, except for a value that neither the base
 // run nor the current run has, but another run of `history` does: a file outlives the forks that
@@ -78,9 +63,5 @@ ForkChanges SelectForkChanges(const ForkRequest& request, const RunHistory& hist
 // Returns the "table.key = value" lines of `run` that `other` does not have, without
 // training.int8_version, which every fork sets.
 std::vector<std::string> ListDifferentSettings(const RunRecord& run, const RunRecord& other);
-// If the digests of the sources are unknown, any change of the data counts.
-bool HasOtherValidationData(const RunRecord& run, const DataIdentity& data);
-// Whether both have the same data. `run` may lack its data digest.
-bool HasSameData(const RunRecord& run, const RunRecord& fork);
 
 }  // namespace farpipe

@@ -51,6 +51,7 @@ void ForkPlan::AppendFork(const RunCommit& commit, Step last_step, ForkResult& r
   const RunRecord fork = CreateFork(history_, commit, changes_);
   result.history = history_;
   result.notes = changes_.notes;
+  result.data_description = changes_.data_description;
   result.is_repeated = IsRepeated(fork, last_step);
   if (result.is_repeated) return;
   CheckAbandonedChanges(fork);

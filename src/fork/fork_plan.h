@@ -17,6 +17,7 @@ struct ForkResult {
   bool is_repeated = false;
   std::vector<std::string> notes;
   std::vector<std::string> warnings;
+  std::string data_description;             // See ForkChanges.
   std::string expiring_steps;               // DescribeExpiringSteps, for a fork with --fork-at.
   int worker_count = 0;                     // Of those that have switched or, in a dry run, could.
   std::vector<std::string> absent_workers;  // They learn the fork in their next handshake.

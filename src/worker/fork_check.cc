@@ -3,7 +3,9 @@
 #include "data/outage_scope.h"
 #include "data/tokenizer_record.h"
 #include "fork/run_selection.h"
+#include "fork/stored_mixtures.h"
 #include "stage/run_inputs.h"
+#include "store/run_directory.h"
 #include "worker/disk_check.h"
 #include "worker/startup_state.h"
 #include "worker/state_directory.h"
@@ -65,6 +67,39 @@ ForkCheck CheckFork(WorkerOptions options, const RunHistory& history) {
   if (options.stage == 0) check.error = data_error;
   if (!check.has_data) check.warnings.push_back("it cannot host stage 0: " + data_error);
   return check;
+}
+
+ForkDataReply AnswerForkDataQuery(const WorkerOptions& options, const ForkDataQuery& query) {
+  const std::filesystem::path& directory = options.state_directory;
+  const FailOnOutageScope outage_scope;
+  ForkDataReply reply;
+  reply.error = CatchError([&] {
+    RunHistory history = options.config.history;
+    if (history.empty()) history = ReadRunHistory(directory);
+    if (static_cast<size_t>(query.run_index) >= history.size() ||
+        history[query.run_index].run_id != query.run_id) {
+      throw Error("it has no record of run {}", query.run_id.ToHex());
+    }
+    AddRecordedMixtures(directory, history);
+    if (query.fork_settings.empty()) {
+      RunData data;
+      if (options.stage <= 0) {
+        data = FindRunData(history, query.run_index, directory, options.config.data);
+      } else if (const auto tables = ListRunTables(history, query.run_index, directory);
+                 !tables.empty()) {
+        data.table = tables.front();
+      }
+      if (!data.table.train.empty()) reply.table = ListDataSettings({.data = data.table});
+      reply.is_verified = data.is_verified;
+    } else if (options.stage <= 0) {
+      Config config{.data = options.config.data};
+      ApplyOverrides(config, query.fork_settings);
+      DataRecord record = ReadDataRecord(directory, {});
+      record.tables = {options.config.data};
+      reply.identity = OpenForkFiles(config, history, query.run_index, query.kept, record);
+    }
+  });
+  return reply;
 }
 
 }  // namespace farpipe

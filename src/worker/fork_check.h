@@ -9,4 +9,7 @@ namespace farpipe {
 // memory, its disk and its data. Writes nothing, and may read all the data.
 ForkCheck CheckFork(WorkerOptions options, const RunHistory& history);
 
+// Writes nothing. Only a worker that can host stage 0 opens token files.
+ForkDataReply AnswerForkDataQuery(const WorkerOptions& options, const ForkDataQuery& query);
+
 }  // namespace farpipe

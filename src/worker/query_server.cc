@@ -7,6 +7,7 @@
 #include "store/retention_files.h"
 #include "store/run_directory.h"
 #include "transport/transport.h"
+#include "worker/fork_check.h"
 
 namespace farpipe {
 namespace {
@@ -220,8 +221,14 @@ void QueryServer::HandleQuery(const PinQuery& query, const QueryResponder& respo
 }
 
 void QueryServer::HandleQuery(const ForkCheckQuery& query, const QueryResponder& respond) {
-  SubmitDiskJob([check = callbacks_.create_fork_check(
-                     query.history)] { return SharedBytes(Serialize(check())); },
+  SubmitDiskJob([options = callbacks_.get_fork_options(),
+                 query] { return SharedBytes(Serialize(CheckFork(options, query.history))); },
+                respond);
+}
+
+void QueryServer::HandleQuery(const ForkDataQuery& query, const QueryResponder& respond) {
+  SubmitDiskJob([options = callbacks_.get_fork_options(),
+                 query] { return SharedBytes(Serialize(AnswerForkDataQuery(options, query))); },
                 respond);
 }
 

@@ -11,6 +11,7 @@
 #include "transport/query.h"
 #include "worker/lease_table.h"
 #include "worker/query_relay.h"
+#include "worker/worker_options.h"
 
 namespace farpipe {
 
@@ -24,9 +25,8 @@ class QueryServer {
     // Runs a job on another thread, after the node's pending disk jobs.
     std::function<void(std::function<void()>)> submit_disk_job;
     std::function<void(const RunHistory&)> start_fork;  // Throws Error.
-    // Returns a function for another thread.
-    std::function<std::function<ForkCheck()>(const RunHistory&)> create_fork_check;
-    std::function<RunHistory()> get_history;  // Empty unless the run is a fork.
+    std::function<WorkerOptions()> get_fork_options;    // For CheckFork and AnswerForkDataQuery.
+    std::function<RunHistory()> get_history;            // Empty unless the run is a fork.
     WorkerName name;
     QueryRelay::Sender send_relayed_query;
     // Whether the worker has just started, and may know only a part of its run.
@@ -69,6 +69,7 @@ class QueryServer {
   void HandleQuery(ForkInventoryQuery query, const QueryResponder& respond);
   void HandleQuery(const ForkQuery& query, const QueryResponder& respond) const;
   void HandleQuery(const ForkCheckQuery& query, const QueryResponder& respond);
+  void HandleQuery(const ForkDataQuery& query, const QueryResponder& respond);
   void HandleQuery(const LeaseQuery& query, const QueryResponder& respond);
   void HandleQuery(const PinQuery& query, const QueryResponder& respond);
   void HandleQuery(const ForgetQuery& query, const QueryResponder& respond) const;

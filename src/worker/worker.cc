@@ -7,7 +7,6 @@
 #include "worker/archive_supervisor.h"
 #include "worker/background_job.h"
 #include "worker/divergence_advice.h"
-#include "worker/fork_check.h"
 #include "worker/query_server.h"
 #include "worker/replay_supervisor.h"
 #include "worker/run_joiner.h"
@@ -114,14 +113,14 @@ Worker::Worker(const WorkerOptions& options, StartupState state)
           io_context_, options.state_directory,
           {std::bind_front(&Worker::GetStatus, this), [this] { RequestStop(); },
            std::bind_front(&Worker::SubmitDiskJob, this), std::bind_front(&Worker::StartFork, this),
-           [this](const RunHistory& history) {
+           [this] {
              WorkerOptions options = options_;
              // A guest of stage 0 checks the data too, because its own workers may be gone.
              if (runner_ && options.stage > 0 &&
                  runner_->node().GetHostedStages().contains(Stage(0))) {
                options.stage = kNoHomeStage;
              }
-             return std::bind_front(CheckFork, options, history);
+             return options;
            },
            [this] { return options_.config.history; }, options.name,
            std::bind_front(&Worker::SendRelayedQuery, this),

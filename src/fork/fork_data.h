@@ -1,0 +1,16 @@
+#pragma once
+
+// A fork's data: that of its base run's record, plus the changes that its arguments name.
+
+#include "fork/fork_changes.h"
+
+namespace farpipe {
+
+// Returns the [data] table of the run at `run_index`, from the target's directory or its workers.
+DataConfig FindTargetData(const ForkRequest& request, const RunHistory& history, int run_index);
+
+// Sets everything in `changes` that concerns the data. Throws Error if the data cannot be read, or
+// if the record does not determine what the arguments omit.
+void SelectForkData(const ForkRequest& request, const RunHistory& history, ForkChanges& changes);
+
+}  // namespace farpipe
