@@ -11,7 +11,7 @@ WITH_S3_SERVER = $(if $(wildcard build-s3/bin/weed),$(PYTHON) scripts/run_with_s
 CXX_FILES = $(shell git ls-files '*.cc' '*.h')
 PYTHON_FILES = $(shell git ls-files '*.py')
 
-.PHONY: all demo install package peer s3-server test test-asan test-tsan simulate fuzz lint format clean
+.PHONY: all demo install package peer s3-server test test-asan test-tsan stress simulate fuzz lint format clean
 .NOTPARALLEL:
 
 all:
@@ -59,6 +59,14 @@ test-asan test-tsan: test-%:
 	$(call run_cxx_tests,$*,build-$*)
 	FARPIPE_BINARY=build-$*/farpipe $(WITH_S3_SERVER) \
 	  $(PYTHON) -m pytest -m sanitized --numprocesses $$(($(JOBS) / 4 + 1))
+
+# Repeats Python tests with injected delays. For example:
+#   make stress STRESS_ARGUMENTS='--repeat 12 tests/end_to_end/test_forks.py'
+STRESS_ARGUMENTS ?= --repeat 3 tests/end_to_end
+stress: all
+	@scripts/install_packages.sh test
+	FARPIPE_PEER_PYTHON=$(wildcard $(FARPIPE_PEER_PYTHON)) $(WITH_S3_SERVER) \
+	  $(PYTHON) scripts/stress_tests.py --jobs $(JOBS) $(STRESS_ARGUMENTS)
 
 simulate:
 	@scripts/install_packages.sh build test

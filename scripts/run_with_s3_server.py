@@ -78,11 +78,12 @@ def main() -> int:
                     log = pathlib.Path(name, "log").read_text()
                     sys.exit(f"SeaweedFS did not start:\n{log[-4000:]}")
                 time.sleep(0.2)
-            return subprocess.call(sys.argv[2:],
-                                   env={**os.environ, "FARPIPE_TEST_S3_ENDPOINT": endpoint})
+            exit_status = subprocess.call(sys.argv[2:],
+                                          env={**os.environ, "FARPIPE_TEST_S3_ENDPOINT": endpoint})
         finally:
             server.kill()
             server.wait()
+    return exit_status
 
 
 if __name__ == "__main__":

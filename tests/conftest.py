@@ -1,7 +1,12 @@
 import os
 
 import pytest
+from failure_report import FailureReport
 from s3_bucket import S3Bucket
+
+
+def pytest_configure(config):
+    config.pluginmanager.register(FailureReport())
 
 
 @pytest.fixture(autouse=True)
