@@ -1,5 +1,7 @@
 # Where the time goes
 
+[The table for 074dfce0](where-the-time-goes-074dfce0.md) is an independent measurement of the last release.
+
 `benchmarks/compare_builds.py` ran the jobs, and `benchmarks/report_time_use.py` made the tables; its help defines the rows. Each table is one run on separate virtual machines,
 with `fenmark`'s links, an MTU of 1,500, 4 ms of jitter and 0.1% loss. The machines' traffic goes through tunnels that use their own cores ("outside the worker"; about 8 points
 of that are used without any traffic too). On one core, the sending rows overlap the others. The computing and waiting rows add up to 100%. Times count from a step's first task.
