@@ -1,0 +1,10 @@
+# F412: a repeated fork returned to one file of three
+
+**Found by** an independent model's tests of 074dfce0, by repeating a fork to `web/*.bin` from a machine without those files.
+
+**Cause.** If the client could not open the data, it took the digest of the first run with the same patterns.
+
+**Fix.** That guess is deleted, and the workers match the patterns. A client with an outdated copy of the files had the same effect, so the workers also match them whenever a fork would drop a file,
+and a difference is refused. See [the design](bug-F410-fork-data-from-the-record.md).
+
+**Test.** `test_a_repeated_fork_from_another_machine_keeps_the_added_files`.
