@@ -124,7 +124,10 @@ class ChatTemplate:
         start = len(os.path.commonprefix([prompt, text]))
         if start == len(prompt) or text.startswith(render_prefix(index)):
             history = render_prefix(index + 1)
-            end = len(history) if text.startswith(history) else self.find_end(text, start, message)
+            end = len(history)
+            if not text.startswith(history):
+                last_answer = history[len(os.path.commonprefix([prompt[:start], history])):]
+                end = self.find_end(text, start, last_answer, render_prefix(index))
             content = message.get("content")
             lines = content.strip().splitlines() if isinstance(content, str) else []
             if end > start and (not lines or lines[-1].strip() in text[start:end]):
@@ -133,11 +136,31 @@ class ChatTemplate:
             f"the chat template does not render message {index} as a continuation of its prompt, "
             "so it needs {% generation %} blocks around the answers (see --chat-template)")
 
-    def find_end(self, text: str, start: int, message: Message) -> int:
-        """For a template that renders the last answer differently from the earlier ones.
+    def find_end(self, text: str, start: int, last_answer: str, earlier_turns: str) -> int:
+        """For a template that renders an answer as `last_answer` only if no message follows it.
 
-        Returns the end of the first special token after `start` that the template itself adds.
+        The rendering at `start` may lack its beginning, such as the reasoning, and may end in other
+        special tokens. Returns the end of that rendering, or `start` if it differs in another way.
         """
-        spelled_text = format_json(message)
-        return next((match.end() for match in self.special_token_pattern.finditer(text, start)
-                     if match.group() not in spelled_text), start)
+        body_size = len(last_answer.rstrip())
+        for token in reversed(list(self.special_token_pattern.finditer(last_answer))):
+            if token.end() == body_size:
+                body_size = len(last_answer[:token.start()].rstrip())
+        body, ending = last_answer[:body_size], last_answer[body_size:]
+        body_end = start + next((body_size - offset for offset, character in enumerate(body)
+                                 if text.startswith(character, start)
+                                 and text.startswith(body[offset:], start)), 0)
+        common_size = len(os.path.commonprefix([ending, text[body_end:body_end + len(ending)]]))
+        token_ends = [token.end() for token in self.special_token_pattern.finditer(ending)
+                      if token.end() <= common_size]
+        if token_ends:
+            end = body_end + token_ends[-1]
+        elif body_end > start:
+            end = body_end + min(common_size, len(ending) - len(ending.lstrip()))
+        else:
+            return start
+        # After a common token, another one may also begin the next turn.
+        other_token = self.special_token_pattern.match(text, end)
+        if other_token and (not token_ends or earlier_turns.rstrip().endswith(other_token.group())):
+            return other_token.end()
+        return end

@@ -133,10 +133,13 @@ class Client:
 
 
 def drop_nulls(value: Any) -> Any:
-    """A Parquet struct has the fields of all rows, so an absent field is stored as null."""
+    """A Parquet struct has the fields of all rows, so an absent field is stored as null.
+
+    A message keeps a null "content", which templates expect beside its tool calls.
+    """
     if isinstance(value, dict):
         return {key: drop_nulls(item) for key, item in value.items()
-                if item is not None or key == "content"}
+                if item is not None or (key == "content" and value.get("role") is not None)}
     return list(map(drop_nulls, value)) if isinstance(value, list) else value
 
 

@@ -124,6 +124,55 @@ def test_ids_and_masks_are_those_of_transformers(tmp_path, sources):
         check_chats(corpus, expected)
 
 
+TOOL_RECORDS = [{"messages": [
+    {"role": "user", "content": f"Weather {index}?"},
+    {"role": "assistant", "content": "", "tool_calls": [
+        {"name": "get", "arguments": {"city": "Oslo"} if index % 2 else {"content": "text"}}]},
+    {"role": "tool", "content": "rain"}, {"role": "assistant", "content": "It rains."},
+    {"role": "user", "content": "Still?"}, {"role": "assistant", "content": "It rains."}]}
+    for index in range(40)]
+ANSWER = ("{{ m.content }}{% for call in m.tool_calls %}"
+          "{{ '<tool_call>\\n' + call | tojson + '\\n</tool_call>' }}{% endfor %}")
+# These render the last answer differently from the earlier ones.
+REWRITING_TEMPLATES = {
+    "reasoning": TEMPLATES["reasoning"].replace("{{ m.content + '<|im_end|>' }}END",
+                                                ANSWER + "<|im_end|>END"),
+    "final_end_token": (
+        "{% for m in messages %}{{ '### ' + m.role + ':\\n' }}{% if m.role != 'assistant' %}"
+        "{{ m.content + '\\n\\n' }}{% else %}BEGIN" + ANSWER + "{{ '.\\n\\n' }}"
+        "{% if loop.last and not add_generation_prompt %}{{ eos_token }}{% endif %}END{% endif %}"
+        "{% endfor %}{% if add_generation_prompt %}{{ '### assistant:\\n' }}{% endif %}"),
+    "other_end_token": TEMPLATES["reasoning"].replace(
+        "{{ m.content + '<|im_end|>' }}END",
+        ANSWER + "{{ '<|return|>' if loop.last else '<|im_end|>' }}END"),
+}
+
+
+@pytest.mark.parametrize("name", REWRITING_TEMPLATES)
+def test_rewritten_answers_have_the_masks_of_generation_blocks(tmp_path, sources, name):
+    path = write_records(tmp_path / "chats.jsonl", TOOL_RECORDS)
+    options = [f"--add-special-token={token}"
+               for token in ["<tool_call>", "</tool_call>", "<|return|>"]]
+    for has_blocks in [False, True]:
+        source = copy_with_template(sources / "chat", tmp_path / f"source{has_blocks}", "unused")
+        (source / "chat_template.jinja").write_text(
+            format_template(REWRITING_TEMPLATES[name], has_blocks))
+        check_success(run_prepare(path, source, tmp_path / f"corpus{has_blocks}", *options))
+    assert read_tokens(tmp_path / "corpusFalse") == read_tokens(tmp_path / "corpusTrue")
+
+
+def test_parquet_adds_no_argument_to_a_tool_call(tmp_path, sources):
+    source = copy_with_template(sources / "chat", tmp_path / "source", "unused")
+    (source / "chat_template.jinja").write_text(
+        format_template(REWRITING_TEMPLATES["reasoning"], True))
+    write_records(tmp_path / "chats.jsonl", TOOL_RECORDS)
+    call_client("chat_client.py", [["write_parquet", tmp_path / "chats.parquet", TOOL_RECORDS]])
+    for suffix in ["jsonl", "parquet"]:
+        check_success(run_prepare(tmp_path / f"chats.{suffix}", source, tmp_path / suffix,
+                                  "--format=chat"))
+    assert read_tokens(tmp_path / "parquet") == read_tokens(tmp_path / "jsonl")
+
+
 def test_other_containers_give_the_same_tokens(tmp_path, sources):
     source = copy_with_template(sources / "chat", tmp_path / "source", "unused")
     (source / "chat_template.jinja").write_text(format_template(CHATML, False))
