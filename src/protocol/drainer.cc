@@ -38,7 +38,7 @@ void Drainer::PlanLeaderlessHandovers() {
     CopyOrders orders;
     const bool is_handed_over =
         HandoverPlanner(context_, membership, inboxes.inventories, copy_planner)
-            .PlanHandover(view, orders);
+            .PlanHandover(view, /*common_step=*/Step(0), orders);
     for (auto& [worker, states] : orders) {
       overlay_.Publish(worker, CopyAssignment{.stage = stage,
                                               .epoch = context_.epoch,

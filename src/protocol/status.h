@@ -74,8 +74,10 @@ struct StageStatus {
   bool has_single_copy = false;  // See CopyPlanner::HasSingleCopy.
   // The newest step that each standby could compute by itself; unset while it has no state.
   std::map<WorkerName, std::optional<Step>> standby_steps;
+  // The replicas that have the leader's agreed step, or the one before, in memory.
+  std::vector<WorkerName> current_replicas;
   FARPIPE_FIELDS(stage, leader, waiting_for, metrics, checkpoint_holders, unmirrored_steps,
-                 lost_pins, is_stale, has_single_copy, standby_steps)
+                 lost_pins, is_stale, has_single_copy, standby_steps, current_replicas)
   bool operator==(const StageStatus&) const = default;
 };
 

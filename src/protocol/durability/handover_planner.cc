@@ -56,7 +56,12 @@ void HandoverPlanner::WithholdReceipts(const StageView& view,
   if (!receipts.empty()) receipt_step_ = std::max(receipt_step_, receipts.rbegin()->first);
 }
 
-std::vector<const StateView*> HandoverPlanner::ListNeededStates(const StageView& view) const {
+std::vector<const StateView*> HandoverPlanner::ListNeededStates(const StageView& view,
+                                                                Step common_step) const {
+  // Without a stage's workers, the run may continue from any step that retention has kept.
+  for (Stage stage; stage < Stage(context_.GetStageCount()); ++stage) {
+    if (membership_.FindLeader(stage) == nullptr) common_step = Step(0);
+  }
   std::vector<const StateView*> states;
   for (const auto& [step, state] : view.states) {
     const bool is_current =
@@ -65,7 +70,10 @@ std::vector<const StateView*> HandoverPlanner::ListNeededStates(const StageView&
         step <= view.committed_step &&
         (step == view.committed_step || step == view.base_step || context_.IsPermanent(step) ||
          context_.retention.IsRetainedSnapshot(step, view.committed_step));
-    if (step > Step(0) && (is_current || is_retained) && HasDrainingHolder(state)) {
+    const bool is_last_fallback = step >= common_step && step <= view.committed_step &&
+                                  SelectStayingWorkers(state.disk_holders).empty();
+    if (step > Step(0) && (is_current || is_retained || is_last_fallback) &&
+        HasDrainingHolder(state)) {
       states.push_back(&state);
     }
   }
@@ -87,9 +95,10 @@ void HandoverPlanner::OrderCopy(const StateView& state, const WorkerInfo& target
 
 // Concurrent transfers would share the draining workers' links, and the grace period could end with
 // none complete. So there is one at a time, and every state gets a first copy before any gets more.
-bool HandoverPlanner::PlanHandover(const StageView& view, CopyOrders& orders) const {
+bool HandoverPlanner::PlanHandover(const StageView& view, Step common_step,
+                                   CopyOrders& orders) const {
   if (!membership_.HasDrainingWorker()) return false;
-  std::vector<const StateView*> states = ListNeededStates(view);
+  std::vector<const StateView*> states = ListNeededStates(view, common_step);
   std::stable_partition(states.begin(), states.end(), [](const StateView* state) {
     return SelectStayingWorkers(state->disk_holders).empty();
   });

@@ -29,12 +29,13 @@ class HandoverPlanner {
   // replace the one that is being handed over.
   void WithholdReceipts(const StageView& view, std::map<Step, StageReceipt>& receipts);
   // Adds the most urgent copy to `orders`, in place of those in the background. Adds an entry for
-  // each draining worker that has reported. Returns CopyAssignment::is_handed_over.
-  bool PlanHandover(const StageView& view, CopyOrders& orders) const;
+  // each draining worker that has reported. Returns CopyAssignment::is_handed_over. `common_step`
+  // is that of RetentionLimits, or 0 if it is unknown.
+  bool PlanHandover(const StageView& view, Step common_step, CopyOrders& orders) const;
 
  private:
   // The draining workers' states that the run needs, the most valuable first.
-  std::vector<const StateView*> ListNeededStates(const StageView& view) const;
+  std::vector<const StateView*> ListNeededStates(const StageView& view, Step common_step) const;
   // Returns the worker for the next copy of `state` on a staying disk, or null if it needs none.
   const WorkerInfo* FindTarget(const StageView& view, const StateView& state) const;
   void OrderCopy(const StateView& state, const WorkerInfo& target, CopyOrders& orders) const;

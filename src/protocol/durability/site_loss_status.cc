@@ -48,7 +48,7 @@ std::set<Step> ListSurvivingSteps(const Membership& membership, const StageStatu
   for (const auto& [step, holders] : stage.checkpoint_holders) {
     if (step <= agreed_step && std::ranges::any_of(holders, survives)) steps.insert(step);
   }
-  if (std::ranges::any_of(membership.ListReplicas(stage.stage), survives, &WorkerInfo::name)) {
+  if (std::ranges::any_of(stage.current_replicas, survives)) {
     steps.insert({agreed_step - 1, agreed_step});
   }
   for (const auto& [name, step] : stage.standby_steps) {

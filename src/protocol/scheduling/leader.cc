@@ -215,7 +215,8 @@ void Leader::PublishAssignments(const StageView& view, AssignmentsByWorker& assi
 
 void Leader::PublishCopyAssignments(const StageView& view) {
   auto copies = copy_planner_.PlanCopies(view, run_.GetRetentionLimits());
-  const bool is_handed_over = handover_planner_.PlanHandover(view, copies);
+  const bool is_handed_over =
+      handover_planner_.PlanHandover(view, run_.GetRetentionLimits().common_step, copies);
   for (const WorkerName& target : std::exchange(copy_targets_, {})) copies.try_emplace(target);
   for (const WorkerName& holder : view.stageless_holders) copies.try_emplace(holder);
   const bool needs_auditors = committer_.NeedsAuditors();

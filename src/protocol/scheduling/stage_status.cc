@@ -115,6 +115,9 @@ StatusReply DescribeStage(const Context& context, const StageView& view,
   const StepPlan* plan = FindOrNull(plans, view.newest_state_step + 1);
   for (const ReplicaView& replica : view.replicas) {
     reply.workers.push_back(DescribeReplica(view, replica, plan));
+    if (replica.GetUsableStep(view.agreed_step) >= view.agreed_step - 1) {
+      reply.stage.current_replicas.push_back(replica.GetName());
+    }
     if (const Statistics* found = statistics.Find(replica.GetName())) {
       reply.workers.back().sent_bytes = found->sent_bytes;
       reply.workers.back().stage_counters = found->stage_counters;
