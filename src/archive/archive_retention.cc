@@ -23,6 +23,7 @@ ArchiveRetention::ArchiveRetention(const RunHistory& history, const RetentionPol
                                    int keep_count, const PinSet& pins,
                                    const std::set<StepId>& intact_steps)
     : history_(history),
+      pins_(pins),
       permanent_steps_(ListPermanentSteps(history, pins)),
       kept_steps_(ListKeptSteps(pins, history)) {
   for (size_t index = 1; index < history.size(); ++index) {
@@ -32,7 +33,7 @@ ArchiveRetention::ArchiveRetention(const RunHistory& history, const RetentionPol
   std::set<Step> snapshots = SelectLineageSteps(intact_steps, history);
   std::erase_if(snapshots, [&](Step step) { return !policy.IsSnapshotStep(step); });
   if (snapshots.empty()) return;
-  snapshot_run_index_ = FindSnapshotRun(history, policy, *snapshots.rbegin());
+  safe_snapshot_ = FindSafeSnapshot(history, policy, *snapshots.rbegin());
   if (std::ssize(snapshots) >= keep_count) {
     oldest_kept_step_ = *std::prev(snapshots.end(), keep_count);
   }
@@ -42,7 +43,7 @@ bool ArchiveRetention::HasExpired(StepId id) const {
   if (kept_steps_.contains(id)) return false;
   return IsInLine(history_, id.run_index, id.step)
              ? id.step < oldest_kept_step_
-             : HasAbandonedStepExpired(history_, id, snapshot_run_index_);
+             : HasAbandonedStepExpired(history_, pins_, id, safe_snapshot_);
 }
 
 }  // namespace farpipe

@@ -20,10 +20,11 @@ class ArchiveRetention {
 
  private:
   const RunHistory& history_;
+  PinSet pins_;
   std::set<StepId> permanent_steps_;
   std::set<StepId> kept_steps_;  // Also the origins of abandoned forks, and a migration's pins.
   Step oldest_kept_step_;
-  int snapshot_run_index_ = 0;  // See FindSnapshotRun.
+  StepId safe_snapshot_;  // See FindSafeSnapshot.
 };
 
 // See ArchiveRetention::permanent_steps.

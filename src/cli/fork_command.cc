@@ -115,7 +115,7 @@ void PrintResult(const ForkResult& result, const ForkRequest& request) {
   }
   fmt::print("{}\n", DescribeFork(result.history));
   fmt::print("{}", result.data_description);
-  fmt::print("{}", result.expiring_steps);
+  fmt::print("{}{}", result.expiring.text, result.unlisted_steps);
   if (result.is_repeated) {
     fmt::print("It is the current run already, so no fork was made.\n");
   } else if (result.worker_count > 0) {

@@ -33,7 +33,8 @@ void AddPinCommand(CLI::App& app) {
       ->type_name("ID|INDEX");
   command.add_flag(
       "--remove", request->removes,
-      "Removes the pins of --step, or all; the next commit then deletes expired steps");
+      "Removes the pins of --step, or all, and releases such unlisted abandoned steps; the run "
+      "then deletes those that have expired");
   command.callback([request, steps] {
     for (const int64_t step : *steps) request->steps.emplace(step);
     const PinResult result = ExecutePinRequest(*request);

@@ -1,6 +1,7 @@
 #include "client/disk_status.h"
 
 #include "config/config.h"
+#include "store/abandoned_retention.h"
 #include "store/retention_files.h"
 #include "store/run_directory.h"
 #include "store/state_directories.h"
@@ -24,6 +25,20 @@ void AddCommitsOfLineage(const RunHistory& history, const StoreReader& reader,
     report.run.last_commit = record;
     if (record.validation_loss) report.last_validation = record;
   }
+}
+
+std::set<StepId> ReadUnlistedSteps(const fs::path& run_directory, const RunHistory& history) {
+  std::set<StepId> steps;
+  for (const fs::path& directory : ListStateDirectories(GetPosixFileSystem(), run_directory)) {
+    try {
+      const StoreReader reader(GetPosixFileSystem(), directory);
+      const PinSet pins = RetentionFiles(reader).ReadPins();
+      steps.merge(ListAbandonedFiles(reader, history, pins, /*snapshot=*/{}).unlisted_steps);
+    } catch (const Error&) {
+      // The status of the other directories is still of use.
+    }
+  }
+  return steps;
 }
 
 }  // namespace
@@ -61,6 +76,7 @@ StatusReport ReadStatusFromDisk(const fs::path& run_directory) {
       // Other workers hold the same commits.
     }
   }
+  run.unlisted_steps = ReadUnlistedSteps(run_directory, config.history);
   const Digest store_run_id = run.run_id;
   report.FillFromConfig(config);
   run.phase = "not_running";

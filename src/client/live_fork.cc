@@ -9,7 +9,6 @@
 #include "client/retention_lease.h"
 #include "fork/retained_commits.h"
 #include "kernels/thread_pool.h"
-#include "store/abandoned_retention.h"
 
 namespace farpipe {
 namespace {
@@ -84,7 +83,7 @@ class ClusterFork {
     plan.AppendFork(checked_commit, last_step_, result_);
     if (!result_.is_repeated) CheckWorkers(plan.tokenizer());
     if (!result_.is_repeated && request_.step) {
-      result_.expiring_steps = DescribeExpiringSteps(CollectPinInventory(), result_.history);
+      RecordExpiringSteps(CollectPinInventory(), /*includes_uncommitted=*/false, result_);
     } else if (!result_.is_repeated && contacts_.front().status.run.phase == kPausedState) {
       CheckLogHasLastStep(CollectPinInventory(), last_step_);
     }
@@ -95,6 +94,7 @@ class ClusterFork {
       if (!HasSameRuns(history_, history)) throw Error("another fork was made in the meantime");
       plan.AppendFork(commit, last_step_, result_);
       SwitchWorkers();
+      NameUnlistedCommits();
     }
     result_.worker_count = static_cast<int>(routes_.size());
     std::ranges::sort(result_.absent_workers);
@@ -285,7 +285,14 @@ class ClusterFork {
     QueryWorkers([&](const WorkerRoute& route) { lease_.Acquire(route); });
     CollectInventories(/*delays_stop=*/false);
     const Step step = request_.step.value_or(last_step_);
-    QueryWorkers([&](const WorkerRoute& route) { lease_.RenewForFork(route, step); });
+    known_step_ = last_step_;
+    // The listed steps must still exist after the switch, so that the user can pin them.
+    if (request_.step) {
+      RecordExpiringSteps(CollectPinInventory(), /*includes_uncommitted=*/false, result_);
+    }
+    std::set<Step> steps = {step};
+    for (const StepId id : result_.expiring.steps) steps.insert(id.step);
+    QueryWorkers([&](const WorkerRoute& route) { lease_.RenewForFork(route, steps); });
     const StepCatalog catalog(CollectInventories(/*delays_stop=*/true));
     // The notes about the step were printed in the first round.
     ForkRequest request = request_;
@@ -311,6 +318,16 @@ class ClusterFork {
       if (!confirmed_routes.contains(route.name))
         client_.StartFork(route, result_.history, lease_.id());
     });
+  }
+
+  // The fork has taken effect, so a failure is no error: `status` names those steps too.
+  void NameUnlistedCommits() try {
+    result_.unlisted_steps =
+        DescribeUnlistedCommits(client_.AddPins(routes_.begin()->second, {}), known_step_, result_);
+  } catch (const Error& error) {
+    result_.warnings.push_back(
+        fmt::format("cannot tell whether steps after {} were committed before the switch: {}",
+                    known_step_, error.what()));
   }
 
   // Whether `contact` is in the fork, and again reaches the switched workers that it reached
@@ -374,6 +391,7 @@ class ClusterFork {
   std::mutex mutex_;
   std::map<WorkerName, WorkerRoute> routes_;
   Step last_step_;      // The last commit that any worker has named.
+  Step known_step_;     // `last_step_` when the abandoned steps were listed.
   RunHistory history_;  // The newest of any worker.
   ForkResult result_;
 };

@@ -22,6 +22,7 @@ std::string FormatRuns(const RunHistory& history) {
 
 std::string FormatPinListing(PinInventory inventory, std::optional<int> run_index) {
   const std::set<StepId> pinned_steps = ListKeptSteps(inventory.pins, inventory.history);
+  const std::set<StepId> unlisted_steps = inventory.ListUnlistedSteps();
   for (const StepId id : pinned_steps) inventory.stages.try_emplace(id);
   // A parent precedes its forks, so the current lineage is in the order of its steps.
   std::string current_lines;
@@ -34,8 +35,9 @@ std::string FormatPinListing(PinInventory inventory, std::optional<int> run_inde
     if (inventory.IsCurrent(id)) {
       current_lines += fmt::format("step {}: {}\n", id.step, state);
     } else if (id.run_index < GetCurrentRunIndex(inventory.history)) {
-      abandoned_lines +=
-          fmt::format("step {} before a rollback: {} in run {}\n", id.step, state, id.run_index);
+      const bool is_unlisted = unlisted_steps.contains(id) && !pinned_steps.contains(id);
+      abandoned_lines += fmt::format("step {} before a rollback: {} in run {}{}\n", id.step, state,
+                                     id.run_index, is_unlisted ? ", unlisted" : "");
     } else {
       abandoned_lines += fmt::format("step {} of a later fork: {}\n", id.step, state);
     }

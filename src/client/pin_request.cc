@@ -7,6 +7,7 @@
 #include "client/archived_pins.h"
 #include "client/pin_listing.h"
 #include "client/run_locator.h"
+#include "store/abandoned_retention.h"
 #include "store/step_selection.h"
 
 namespace farpipe {
@@ -39,19 +40,24 @@ StepId SelectStep(const PinRequest& request, const PinInventory& inventory, Step
               request.removes ? "pinned" : "stored", fmt::join(run_indices, " and run "));
 }
 
+// An unlisted abandoned step is kept as if it were pinned, and is released in the same way.
 PinSet PlanRemovals(const PinRequest& request, const PinInventory& inventory) {
-  const std::set<StepId> pinned_steps = ListKeptSteps(inventory.pins, inventory.history);
-  const std::optional<int> run_index = FindNamedRun(request, inventory.history);
-  PinSet removals;
-  for (const Pin& pin :
-       request.steps.empty() ? ListUnremovedPins(inventory.pins) : std::vector<Pin>()) {
-    const StepId id = IdentifyStep(inventory.history, pin.run_index, Step(pin.step));
-    if (!run_index || id.run_index == *run_index) removals.insert(CreateRemoval(pin));
+  const RunHistory& history = inventory.history;
+  std::set<StepId> kept_steps = ListKeptSteps(inventory.pins, history);
+  kept_steps.merge(inventory.ListUnlistedSteps());
+  const std::optional<int> run_index = FindNamedRun(request, history);
+  std::set<StepId> removed_steps;
+  for (const StepId id : request.steps.empty() ? kept_steps : std::set<StepId>()) {
+    if (!run_index || id.run_index == *run_index) removed_steps.insert(id);
   }
   for (const Step step : request.steps) {
-    const StepId id = SelectStep(request, inventory, step, pinned_steps);
-    if (!pinned_steps.contains(id)) throw Error("step {} is not pinned", step);
-    removals.merge(CreateRemovals(inventory.pins, inventory.history, id));
+    const StepId id = SelectStep(request, inventory, step, kept_steps);
+    if (!kept_steps.contains(id)) throw Error("step {} is not pinned", step);
+    removed_steps.insert(id);
+  }
+  PinSet removals = CreateRemovals(inventory.pins, history, removed_steps);
+  for (const StepId id : removed_steps) {
+    if (IsUnlistedStep(history, inventory.pins, id)) removals.insert(CreateRelease(history, id));
   }
   return removals;
 }

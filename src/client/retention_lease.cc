@@ -8,7 +8,7 @@ namespace {
 // It outlasts the wait for a worker's disk, and several lost renewals.
 constexpr uint32_t kLeaseDurationMs = 20'000;
 constexpr std::chrono::seconds kRenewalInterval{3};
-// It covers one step only, and must last until the worker has learned of the fork.
+// It covers no new step, and must last until the worker has learned of the fork.
 constexpr uint32_t kForkLeaseDurationMs = 60'000;
 
 uint64_t CreateLeaseId() {
@@ -50,12 +50,12 @@ SharedBytes RetentionLease::QueryCheckpoints(const WorkerRoute& route,
   return client_.QueryCheckpoints(route, query);
 }
 
-void RetentionLease::RenewForFork(const WorkerRoute& route, Step origin_step) {
+void RetentionLease::RenewForFork(const WorkerRoute& route, const std::set<Step>& steps) {
   std::unique_lock lock(mutex_);
   auto renewer = renewers_.extract(route.name);
   lock.unlock();
   renewer = {};  // Joins the thread.
-  client_.UpdateLease(route, {id_, {origin_step}, kForkLeaseDurationMs, /*is_renewal=*/true});
+  client_.UpdateLease(route, {id_, steps, kForkLeaseDurationMs, /*is_renewal=*/true});
 }
 
 void RetentionLease::RenewUntilStopped(const std::stop_token& stop_token, const WorkerRoute& route,

@@ -26,10 +26,10 @@ class RetentionLease {
   // WorkerClient::QueryCheckpoints under the lease, which covers all steps from a query for an
   // inventory, and only a state's step from a query for that state.
   SharedBytes QueryCheckpoints(const WorkerRoute& route, const CheckpointQuery& query);
-  // Renews the lease on `route` for the last time, and only for `origin_step`. What the worker
-  // holds of that step afterwards, it keeps for as long as any worker accepts a fork with `id`.
+  // Renews the lease on `route` for the last time, and only for `steps`. What the worker
+  // holds of those steps afterwards, it keeps for as long as any worker accepts a fork with `id`.
   // Throws Error if the lease has lapsed.
-  void RenewForFork(const WorkerRoute& route, Step origin_step);
+  void RenewForFork(const WorkerRoute& route, const std::set<Step>& steps);
 
   uint64_t id() const { return id_; }
 

@@ -14,6 +14,14 @@ namespace farpipe {
 
 struct RunDefinition;
 
+// One step of a history. Several runs may have computed a step of that number.
+struct StepId {
+  int run_index = 0;  // Of the run that computed it.
+  Step step;
+  FARPIPE_FIELDS(run_index, step)
+  auto operator<=>(const StepId&) const = default;
+};
+
 // One run of a directory or a cluster: the original run, or a fork.
 struct RunRecord {
   Digest run_id;
@@ -32,8 +40,10 @@ struct RunRecord {
   // This record was taken from the archive. A directory that was restored from there may have made
   // the fork, without the run's workers, so they keep the steps that it abandons.
   bool is_from_archive = false;
+  // The abandoned steps that the fork's command named as expiring; see abandoned_retention.h.
+  std::set<StepId> listed_steps;
   FARPIPE_FIELDS(run_id, definition, data_digest, parent_index, fork_step, data_overrides, mixture,
-                 is_side_branch, is_legacy_fork, is_from_archive)
+                 is_side_branch, is_legacy_fork, is_from_archive, listed_steps)
 };
 
 // The original run and its forks, in the order of their creation. The last one is the current run.

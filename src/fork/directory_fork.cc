@@ -6,7 +6,6 @@
 #include "fork/run_selection.h"
 #include "fork/stored_mixtures.h"
 #include "stage/run_inputs.h"
-#include "store/abandoned_retention.h"
 #include "store/legacy_layout.h"
 #include "store/report_views.h"
 #include "store/run_directory.h"
@@ -89,7 +88,7 @@ ForkResult ForkDirectory(const ForkRequest& request) {
   if (!result.is_repeated) {
     const PinInventory inventory = ReadOutputInventory(output_directory);
     if (request.step) {
-      result.expiring_steps = DescribeExpiringSteps(inventory, result.history);
+      RecordExpiringSteps(inventory, /*includes_uncommitted=*/true, result);
     } else {
       CheckLogHasLastStep(inventory, last_step);
     }

@@ -8,7 +8,6 @@
 #include "fork/fork_definition.h"
 #include "fork/stored_mixtures.h"
 #include "stage/run_inputs.h"
-#include "store/abandoned_retention.h"
 
 namespace farpipe {
 
@@ -34,6 +33,23 @@ void CheckLogHasLastStep(const PinInventory& inventory, Step last_step) {
       last_step, steps.rbegin()->step);
 }
 
+void RecordExpiringSteps(const PinInventory& inventory, bool includes_uncommitted,
+                         ForkResult& result) {
+  result.expiring = ListExpiringSteps(inventory, result.history, includes_uncommitted);
+  result.history.back().listed_steps = result.expiring.steps;
+}
+
+std::string DescribeUnlistedCommits(const PinInventory& inventory, Step known_step,
+                                    const ForkResult& result) {
+  const int run_index = GetCurrentRunIndex(result.history) - 1;
+  const auto last_commit = inventory.commit_steps.find(run_index);
+  if (last_commit == inventory.commit_steps.end() || last_commit->second <= known_step) return "";
+  return fmt::format(
+      "Run {} committed steps {} to {} before its workers switched. The fork abandons them, and "
+      "their checkpoints stay until it has passed them.\n",
+      run_index, known_step + 1, last_commit->second);
+}
+
 ForkPlan::ForkPlan(const ForkRequest& request, RunHistory history, const RunCommit& commit)
     : request_(request), history_(std::move(history)) {
   const int parent_index = FindComputingRun(history_, commit.run_index, commit.record.step);
@@ -56,6 +72,7 @@ void ForkPlan::AppendFork(const RunCommit& commit, Step last_step, ForkResult& r
   if (result.is_repeated) return;
   CheckAbandonedChanges(fork);
   result.history.push_back(fork);
+  result.history.back().listed_steps = result.expiring.steps;
 }
 
 std::optional<std::vector<int>> ForkPlan::FindNewLayers(int run_index) const {

@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "fork/fork_changes.h"
-#include "store/pin_inventory.h"
+#include "store/abandoned_retention.h"
 #include "store/step_selection.h"
 
 namespace farpipe {
@@ -17,9 +17,10 @@ struct ForkResult {
   bool is_repeated = false;
   std::vector<std::string> notes;
   std::vector<std::string> warnings;
-  std::string data_description;             // See ForkChanges.
-  std::string expiring_steps;               // DescribeExpiringSteps, for a fork with --fork-at.
-  int worker_count = 0;                     // Of those that have switched or, in a dry run, could.
+  std::string data_description;  // See ForkChanges.
+  ExpiringSteps expiring;        // Of a fork with --fork-at.
+  std::string unlisted_steps;    // DescribeUnlistedCommits, for a fork of running workers.
+  int worker_count = 0;          // Of those that have switched or, in a dry run, could.
   std::vector<std::string> absent_workers;  // They learn the fork in their next handshake.
 };
 
@@ -31,14 +32,25 @@ RunCommit SelectForkCommit(const ForkRequest& request, const StepCatalog& catalo
 // show that the last commit in its logs is not the run's last step.
 void CheckLogHasLastStep(const PinInventory& inventory, Step last_step);
 
+// Sets `result.expiring` as ListExpiringSteps does, and records it in the last fork of
+// `result.history`. That fork deletes no other step before it has passed it.
+void RecordExpiringSteps(const PinInventory& inventory, bool includes_uncommitted,
+                         ForkResult& result);
+
+// Returns a line on the commits that the fork of `result` has abandoned after `known_step`, which
+// was the last commit when the command listed, or an empty string. `inventory` follows the switch.
+std::string DescribeUnlistedCommits(const PinInventory& inventory, Step known_step,
+                                    const ForkResult& result);
+
 class ForkPlan {
  public:
   // Reads the data that `request`, which must outlive the plan, names. Throws Error.
   ForkPlan(const ForkRequest& request, RunHistory history, const RunCommit& commit);
 
   // Sets the history and the notes of `result`. Without --fork-at, `commit` may be later than the
-  // constructor's. Throws Error if the commit cannot continue with the changes, if they omit a
-  // setting that the abandoned forks changed, or if the fork would repeat a rollback.
+  // constructor's. The fork lists `result.expiring`. Throws Error if the commit cannot continue
+  // with the changes, if they omit a setting that the abandoned forks changed, or if the fork would
+  // repeat a rollback.
   void AppendFork(const RunCommit& commit, Step last_step, ForkResult& result) const;
 
   // The fork's model.layers_per_stage, if it differs from that of the run at `run_index`.

@@ -92,6 +92,8 @@ struct Context {
       CreateRetentionPolicy(options.settings, *options.definition, options.history);
   PinTable pins{options.history};
   std::set<Step> planned_pin_steps;  // Kept until PolicyAdopter has decided on their pins.
+  // The newest abandoned steps on its disk that stay only because no fork has listed them.
+  std::set<StepId> unlisted_steps;
   const int run_index = options.replayed_run_index.value_or(GetCurrentRunIndex(options.history));
   // The highest training.steps of any run. Exclusions outlast the run that made them.
   const Step max_step = FindMaxStep(options.history, *options.definition);

@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "config/run_history.h"
 #include "protocol/host.h"
 #include "stage/state_info.h"
 
@@ -134,6 +135,7 @@ struct RunStatus {
   // Of the pinned steps that a rollback has abandoned.
   std::set<int64_t> unmirrored_abandoned_pins;
   std::set<int64_t> lost_abandoned_pins;
+  std::set<StepId> unlisted_steps;  // Context::unlisted_steps of the reachable workers.
   // See DescribeRollbacks. These outlast the entries of `workers`.
   std::map<WorkerName, std::string> unaudited_exclusions;
   std::vector<SiteLoss> site_losses;  // Empty in one site, or while a leader's report is missing.
@@ -142,7 +144,7 @@ struct RunStatus {
   FARPIPE_FIELDS(reporter, run_id, final_step, last_commit, last_agreed, phase, waiting_for, stages,
                  workers, conditions, replicas, boundary_creep, links, train_token_count,
                  unmirrored_abandoned_pins, lost_abandoned_pins, unaudited_exclusions, site_losses,
-                 departed_workers)
+                 departed_workers, unlisted_steps)
 };
 
 }  // namespace farpipe

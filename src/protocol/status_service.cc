@@ -294,6 +294,9 @@ RunStatus StatusService::GetStatus(bool polls_leaders) {
   const WorkerList& members = overlay_.membership().ListReachable();
   status.unmirrored_abandoned_pins = ListUnmirroredAbandonedPins(members);
   status.lost_abandoned_pins = ListLostAbandonedPins(context_, members);
+  for (const WorkerInfo* worker : members) {
+    status.unlisted_steps.insert(worker->unlisted_steps.begin(), worker->unlisted_steps.end());
+  }
   status.unaudited_exclusions = DescribeRollbacks(context_, invalidations_, ledger_);
   AddSilentWorkers(status);
   AddConditionsAndLinks(overlay_.membership(), status);

@@ -167,6 +167,16 @@ Json DescribeLinks(const std::vector<LinkStatus>& links) {
   return array;
 }
 
+// A step that the current run has passed only awaits the next mirrored snapshot.
+Json DescribeUnlistedSteps(const StatusReport& report) {
+  Json steps = Json::array();
+  for (const auto& [run_index, step] : report.run.unlisted_steps) {
+    if (step > report.GetCommittedStep())
+      steps.push_back({{"run", run_index}, {"step", step.value()}});
+  }
+  return steps;
+}
+
 }  // namespace
 
 void StatusReport::FillFromConfig(const Config& config) {
@@ -251,6 +261,7 @@ StatusDocument CreateStatusDocument(const StatusReport& report) {
       {"archive", DescribeArchive(report.archive)},
       {"unmirrored_abandoned_pins", run.unmirrored_abandoned_pins},
       {"lost_abandoned_pins", run.lost_abandoned_pins},
+      {"unlisted_abandoned_steps", DescribeUnlistedSteps(report)},
       {"unaudited_exclusions", run.unaudited_exclusions},
       {"boundaries", DescribeBoundaries(report)},
       {"links", DescribeLinks(run.links)},

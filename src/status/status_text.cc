@@ -4,6 +4,7 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
+#include <map>
 #include <set>
 
 #include "protocol/status.h"
@@ -97,6 +98,20 @@ std::string FormatArchive(const Json& archive) {
                          ? ""
                          : fmt::format("; the pin or origin at step {} is not there yet",
                                        fmt::join(missing_steps, ", ")));
+}
+
+std::string FormatUnlistedSteps(const Json& steps) {
+  std::map<int, std::vector<int64_t>> steps_by_run;
+  for (const Json& id : steps) steps_by_run[id.at("run")].push_back(id.at("step"));
+  std::vector<std::string> parts;
+  for (const auto& [run_index, run_steps] : steps_by_run) {
+    parts.push_back(fmt::format("step {} of run {}", fmt::join(run_steps, ","), run_index));
+  }
+  if (parts.empty()) return "";
+  return fmt::format(
+      "{}, which no fork listed. Kept until the run has passed them, or `farpipe pin --remove` "
+      "releases them; a fork at one of them returns to it",
+      fmt::join(parts, " and "));
 }
 
 // Whether the reachable workers without a disk error host every stage.
@@ -201,6 +216,8 @@ std::string FormatStatus(const StatusDocument& status) {
     rows.push_back({"Fork:", fmt::format("after step {}{}{}", fork.value("step", int64_t{0}),
                                          changes.empty() ? "" : ": ", fmt::join(changes, ", "))});
   }
+  rows.push_back(
+      {"Abandoned:", FormatUnlistedSteps(status.value("unlisted_abandoned_steps", Json::array()))});
   for (const Json& alert : status.at("alerts")) {
     rows.push_back({alert.at("severity") == "error" ? "Error:" : "Warning:", FormatAlert(alert)});
   }

@@ -4,42 +4,100 @@
 #include <fmt/ranges.h>
 
 namespace farpipe {
+namespace {
 
-int FindSnapshotRun(const RunHistory& history, const RetentionPolicy& policy, Step safe_step) {
-  const Step snapshot_step = safe_step >= policy.final_step
-                                 ? policy.final_step
-                                 : safe_step - safe_step.value() % policy.snapshot_every;
-  return FindComputingRun(history, GetCurrentRunIndex(history), snapshot_step);
+// The tag of a release is this plus the index of the fork that abandoned the step, so a release
+// does not apply if the step returns to the lineage and is abandoned again.
+constexpr uint64_t kFirstReleaseTag = 0x66726565'00000000;  // "free" in ASCII.
+
+// Returns the first run since which no lineage has `id`, or the size of `history` if the current
+// one has it. A fork may undo a rollback.
+int FindAbandoningRun(const RunHistory& history, StepId id) {
+  int index = static_cast<int>(history.size());
+  while (index - 1 > id.run_index && IdentifyStep(history, index - 1, id.step) != id) --index;
+  return index;
 }
 
-// A fork may undo a rollback, so each run since the snapshot's counts. A repeated fork has the ID
-// and the states of the abandoned one, whose file may then be the only copy of an origin.
-bool HasAbandonedStepExpired(const RunHistory& history, StepId id, int snapshot_run_index) {
-  if (id.run_index >= snapshot_run_index) return false;
-  for (int index = snapshot_run_index; index < std::ssize(history); ++index) {
-    if (IdentifyStep(history, index, id.step) == id) return false;
-  }
+// Whether the runs from `first_index` on can do without `id`. A repeated fork has the ID and the
+// states of the abandoned one, whose file may then be the only copy of an origin.
+bool IsAbandonedSince(const RunHistory& history, StepId id, int first_index) {
+  if (history.empty() || FindAbandoningRun(history, id) > first_index) return false;
   const int current_index = FindComputingRun(history, GetCurrentRunIndex(history), id.step);
   return history[current_index].run_id != history[id.run_index].run_id ||
          !ListOriginSteps(history).contains(id.step);
 }
 
-std::vector<CheckpointFile> ListExpiredAbandonedFiles(const StoreReader& reader,
-                                                      const RunHistory& history,
-                                                      int snapshot_run_index) {
-  if (snapshot_run_index == 0) return {};
-  std::vector<CheckpointFile> files = reader.ListAllCheckpointFiles();
-  std::erase_if(files, [&](const CheckpointFile& file) {
-    return !HasAbandonedStepExpired(history, {file.run_index, file.step}, snapshot_run_index);
-  });
+// Whether `id` is released, or a fork up to `last_index` has listed it since it was abandoned. The
+// steps before a legacy fork have the migration's pins instead.
+bool IsListed(const RunHistory& history, const PinSet& pins, StepId id, int last_index) {
+  for (int index = FindAbandoningRun(history, id); index <= last_index; ++index) {
+    if (history[index].is_legacy_fork || history[index].listed_steps.contains(id)) return true;
+  }
+  return pins.contains(CreateRelease(history, id));
+}
+
+std::string FormatStepsByRun(const std::set<StepId>& steps, fmt::string_view line_format) {
+  std::map<int, std::vector<Step>> steps_by_run;
+  for (const StepId id : steps) steps_by_run[id.run_index].push_back(id.step);
+  std::string text;
+  for (const auto& [run_index, run_steps] : steps_by_run) {
+    text += fmt::format(fmt::runtime(line_format), run_index, fmt::join(run_steps, ","));
+  }
+  return text;
+}
+
+}  // namespace
+
+StepId FindSafeSnapshot(const RunHistory& history, const RetentionPolicy& policy, Step safe_step) {
+  const Step snapshot_step = safe_step >= policy.final_step
+                                 ? policy.final_step
+                                 : safe_step - safe_step.value() % policy.snapshot_every;
+  return IdentifyStep(history, GetCurrentRunIndex(history), snapshot_step);
+}
+
+bool HasAbandonedStepExpired(const RunHistory& history, const PinSet& pins, StepId id,
+                             StepId snapshot) {
+  return IsAbandonedSince(history, id, snapshot.run_index) &&
+         (id.step <= snapshot.step || IsListed(history, pins, id, snapshot.run_index));
+}
+
+bool IsUnlistedStep(const RunHistory& history, const PinSet& pins, StepId id) {
+  const int current_index = GetCurrentRunIndex(history);
+  return IsAbandonedSince(history, id, current_index) &&
+         !IsListed(history, pins, id, current_index);
+}
+
+Pin CreateRelease(const RunHistory& history, StepId id) {
+  return CreateRemoval(
+      {id.step.value(), id.run_index, kFirstReleaseTag + FindAbandoningRun(history, id)});
+}
+
+AbandonedFiles ListAbandonedFiles(const StoreReader& reader, const RunHistory& history,
+                                  const PinSet& pins, StepId snapshot) {
+  AbandonedFiles files;
+  if (history.size() < 2) return files;
+  const std::set<StepId> pinned_steps = ListKeptSteps(pins, history);
+  for (const CheckpointFile& file : reader.ListAllCheckpointFiles()) {
+    const StepId id{file.run_index, file.step};
+    if (HasAbandonedStepExpired(history, pins, id, snapshot)) {
+      files.expired_files.push_back(file);
+    } else if (!pinned_steps.contains(id) && IsUnlistedStep(history, pins, id)) {
+      files.unlisted_steps.insert(id);
+    }
+  }
   return files;
 }
 
-void DeleteAbandonedFile(FileSystem& file_system, const CheckpointFile& file) {
-  file_system.RemoveFile(file.path);
-  // The user may have removed the whole directory.
-  if (file_system.Exists(file.path.parent_path()))
-    file_system.SyncDirectory(file.path.parent_path());
+void DeleteAbandonedFiles(FileSystem& file_system, const std::vector<CheckpointFile>& files) {
+  std::set<std::filesystem::path> directories;
+  for (const CheckpointFile& file : files) {
+    file_system.RemoveFile(file.path);
+    directories.insert(file.path.parent_path());
+  }
+  for (const std::filesystem::path& directory : directories) {
+    // The user may have removed the whole directory.
+    if (file_system.Exists(directory)) file_system.SyncDirectory(directory);
+  }
 }
 
 std::set<StepId> ListUnloggedSteps(const PinInventory& inventory) {
@@ -62,26 +120,42 @@ std::set<StepId> ListUnloggedSteps(const PinInventory& inventory) {
   return steps;
 }
 
-std::string DescribeExpiringSteps(PinInventory inventory, const RunHistory& history) {
+ExpiringSteps ListExpiringSteps(PinInventory inventory, const RunHistory& history,
+                                bool includes_uncommitted) {
   const std::set<StepId> unlogged_steps = ListUnloggedSteps(inventory);
-  inventory.DropUncommittedSteps();
-  for (const StepId id : unlogged_steps) inventory.stages.try_emplace(id);
   const std::set<StepId> pinned_steps = ListKeptSteps(inventory.pins, history);
-  std::map<int, std::vector<Step>> steps_by_run;
+  const auto is_expiring = [&](StepId id) {
+    return !pinned_steps.contains(id) && IsAbandonedSince(history, id, GetCurrentRunIndex(history));
+  };
+  inventory.DropUncommittedSteps();
+  std::set<StepId> whole_steps;
+  std::set<StepId> partial_steps;
   for (const auto& [id, stages] : inventory.stages) {
-    if (!pinned_steps.contains(id) &&
-        HasAbandonedStepExpired(history, id, GetCurrentRunIndex(history))) {
-      steps_by_run[id.run_index].push_back(id.step);
+    if (is_expiring(id)) (inventory.IsComplete(id) ? whole_steps : partial_steps).insert(id);
+  }
+  for (const StepId id : inventory.uncommitted_steps) {
+    if (!is_expiring(id)) continue;
+    if (unlogged_steps.contains(id)) {
+      whole_steps.insert(id);
+    } else if (includes_uncommitted) {
+      partial_steps.insert(id);
     }
   }
-  if (steps_by_run.empty()) return "";
-  std::string text =
-      "These abandoned steps expire once the fork has a mirrored snapshot, unless `farpipe pin` "
-      "keeps them:\n";
-  for (const auto& [run_index, steps] : steps_by_run) {
-    text += fmt::format("  --run {} --step {}\n", run_index, fmt::join(steps, ","));
+  ExpiringSteps expiring{whole_steps};
+  expiring.steps.insert(partial_steps.begin(), partial_steps.end());
+  if (!partial_steps.empty()) {
+    expiring.text =
+        "These abandoned steps are uncommitted or lack a stage here, and expire once the fork has "
+        "a mirrored snapshot:\n" +
+        FormatStepsByRun(partial_steps, "  step {1} of run {0}\n");
   }
-  return text;
+  if (!whole_steps.empty()) {
+    expiring.text +=
+        "These abandoned steps expire once the fork has a mirrored snapshot, unless `farpipe pin` "
+        "keeps them:\n" +
+        FormatStepsByRun(whole_steps, "  --run {} --step {}\n");
+  }
+  return expiring;
 }
 
 }  // namespace farpipe

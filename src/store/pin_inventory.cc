@@ -1,5 +1,6 @@
 #include "store/pin_inventory.h"
 
+#include "store/abandoned_retention.h"
 #include "store/checkpoint_query.h"
 #include "store/retention_files.h"
 #include "store/store_reader.h"
@@ -58,9 +59,10 @@ void PinInventory::DropUncommittedSteps() {
       commit_steps[run_index] = std::max(commit_steps[run_index], history[index].fork_step);
     }
   }
-  std::erase_if(stages, [this](const auto& entry) {
-    return entry.first.step > commit_steps[entry.first.run_index];
-  });
+  for (const auto& [id, stored_stages] : stages) {
+    if (id.step > commit_steps[id.run_index]) uncommitted_steps.insert(id);
+  }
+  for (const StepId id : uncommitted_steps) stages.erase(id);
 }
 
 bool PinInventory::IsComplete(StepId id) const {
@@ -78,6 +80,14 @@ bool PinInventory::IsRetainedByPolicy(StepId id) const {
   const Step commit_step = commit_steps.at(current_index);
   return id.step > Step(0) && id.step <= commit_step && policy->IsCheckpointStep(id.step) &&
          policy->IsRetained(id.step, commit_step);
+}
+
+std::set<StepId> PinInventory::ListUnlistedSteps() const {
+  std::set<StepId> steps = uncommitted_steps;
+  steps.insert(unreadable_steps.begin(), unreadable_steps.end());
+  for (const auto& [id, stored_stages] : stages) steps.insert(id);
+  std::erase_if(steps, [this](StepId id) { return !IsUnlistedStep(history, pins, id); });
+  return steps;
 }
 
 PinInventory ReadPinInventory(FileSystem& file_system, const std::filesystem::path& directory) {

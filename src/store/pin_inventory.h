@@ -21,6 +21,7 @@ struct PinInventory {
   uint64_t stage_count = 0;               // 0 before the first commit.
   std::optional<RetentionPolicy> policy;  // Of the current run, if it is recorded.
   FARPIPE_FIELDS(history, pins, stages, unreadable_steps, commit_steps, stage_count, policy)
+  std::set<StepId> uncommitted_steps;  // Those that DropUncommittedSteps has taken from `stages`.
 
   // Throws Error if `other` belongs to another run, or to a conflicting fork.
   void Merge(const PinInventory& other);
@@ -32,6 +33,8 @@ struct PinInventory {
   bool IsComplete(StepId id) const;
   // Whether `policy` retains the step, so that workers outside this inventory may hold it.
   bool IsRetainedByPolicy(StepId id) const;
+  // Returns the stored steps for which IsUnlistedStep holds, the uncommitted ones too.
+  std::set<StepId> ListUnlistedSteps() const;
 };
 
 // Needs no lock.

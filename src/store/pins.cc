@@ -63,10 +63,11 @@ std::set<Step> ListAbandonedPins(const PinSet& pins, const RunHistory& history, 
   return steps;
 }
 
-PinSet CreateRemovals(const PinSet& pins, const RunHistory& history, StepId id) {
+PinSet CreateRemovals(const PinSet& pins, const RunHistory& history,
+                      const std::set<StepId>& steps) {
   PinSet removals;
   for (const Pin& pin : ListUnremovedPins(pins)) {
-    if (IdentifyStep(history, pin.run_index, Step(pin.step)) == id) {
+    if (steps.contains(IdentifyStep(history, pin.run_index, Step(pin.step)))) {
       removals.insert(CreateRemoval(pin));
     }
   }

@@ -31,14 +31,6 @@ std::optional<Pin> ParsePinName(const std::string& name);
 // them.
 inline constexpr uint64_t kMigratedPinTag = 0x6d69677261746564;  // "migrated" in ASCII.
 
-// One step of a history. Several runs may have computed a step of that number.
-struct StepId {
-  int run_index = 0;  // Of the run that computed it.
-  Step step;
-  FARPIPE_FIELDS(run_index, step)
-  auto operator<=>(const StepId&) const = default;
-};
-
 // Returns `step` of the lineage of the run at `run_index`, which `history` may lack.
 StepId IdentifyStep(const RunHistory& history, int run_index, Step step);
 
@@ -57,8 +49,8 @@ std::set<Step> ListPinnedSteps(const PinSet& pins, const RunHistory& history);
 // Returns those in the lineage of the run at `run_index` that the current lineage lacks.
 std::set<Step> ListAbandonedPins(const PinSet& pins, const RunHistory& history, int run_index);
 
-// Returns the removals of all pins of `id`.
-PinSet CreateRemovals(const PinSet& pins, const RunHistory& history, StepId id);
+// Returns the removals of all pins of `steps`.
+PinSet CreateRemovals(const PinSet& pins, const RunHistory& history, const std::set<StepId>& steps);
 
 // The pins that a worker knows of.
 class PinTable {

@@ -44,6 +44,9 @@ Json FormatRecord(const RunHistory& history, int run_index) {
   if (run.is_side_branch) record["is_side_branch"] = true;
   if (run.is_legacy_fork) record["is_legacy_fork"] = true;
   if (run.is_from_archive) record["is_from_archive"] = true;
+  for (const auto& [listed_run_index, step] : run.listed_steps) {
+    record["listed_steps"].push_back({{"run_index", listed_run_index}, {"step", step.value()}});
+  }
   return record;
 }
 
@@ -190,6 +193,9 @@ RunRecord ParseRunRecord(const Json& content) {
   }
   for (const Json& source : content.value("mixture", Json::array())) {
     run.mixture.push_back({ParseDigest(source.at("digest")), source.at("weight")});
+  }
+  for (const Json& entry : content.value("listed_steps", Json::array())) {
+    run.listed_steps.insert({entry.at("run_index"), Step(entry.at("step").get<int64_t>())});
   }
   return run;
 }

@@ -463,14 +463,16 @@ class Trainer {
 
   void DeleteAbandonedCheckpoints() {
     const RunHistory& history = config_.history;
-    const std::vector<CheckpointFile> files = ListExpiredAbandonedFiles(
-        store_.reader(), history, FindSnapshotRun(history, retention_, committed_step_));
-    if (files.empty()) return;
-    const std::set<StepId> pins = ListKeptSteps(store_.GetRetentionFiles().ReadPins(), history);
-    for (const CheckpointFile& file : files) {
-      if (!pins.contains({file.run_index, file.step}))
-        DeleteAbandonedFile(GetPosixFileSystem(), file);
-    }
+    if (history.size() < 2) return;
+    const PinSet pins = store_.GetRetentionFiles().ReadPins();
+    const StepId snapshot = FindSafeSnapshot(history, retention_, committed_step_);
+    std::vector<CheckpointFile> files =
+        ListAbandonedFiles(store_.reader(), history, pins, snapshot).expired_files;
+    const std::set<StepId> pinned_steps = ListKeptSteps(pins, history);
+    std::erase_if(files, [&](const CheckpointFile& file) {
+      return pinned_steps.contains({file.run_index, file.step});
+    });
+    DeleteAbandonedFiles(GetPosixFileSystem(), files);
   }
 
   Step GetFinalStep() const { return Step(config_.definition.training.steps); }

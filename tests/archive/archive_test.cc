@@ -356,11 +356,14 @@ TEST_F(ArchiveTest, AWriterChangesNothingAfterAnotherRunsRecord) {
 }
 
 TEST(ArchiveRetentionTest, AbandonedStepsExpireOnceTheForkHasAnArchivedSnapshot) {
-  const RunHistory history = {{.run_id = {1, 1}}, {.run_id = {2, 2}, .fork_step = Step(3)}};
+  const RunHistory history = {
+      {.run_id = {1, 1}},
+      {.run_id = {2, 2}, .fork_step = Step(3), .listed_steps = {{0, Step(4)}, {0, Step(6)}}}};
   RetentionPolicy policy = CreatePolicy();
   policy.origin_steps = {Step(3)};
   const PinSet pins = {{.step = 4}};
-  std::set<StepId> steps = {{0, Step(2)}, {0, Step(4)}, {0, Step(6)}};
+  // The fork has not listed step 8, which therefore stays.
+  std::set<StepId> steps = {{0, Step(2)}, {0, Step(4)}, {0, Step(6)}, {0, Step(8)}};
   const auto list_expired_steps = [&] {
     const ArchiveRetention retention(history, policy, 1, pins, steps);
     std::vector<int64_t> expired_steps;

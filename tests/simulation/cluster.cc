@@ -79,6 +79,7 @@ void Cluster::StartProcess(Machine& machine, int run_index, const ReplayState& r
   machine.run_index = run_index;
   machine.replay = replay;
   exemptions_.OnProcessStarted(machine);
+  RecordUnlistedFiles(machine, run_index);
   CreateProcess(machine, runs_[run_index].history, GetDefinition(machine, computed_index));
 }
 

@@ -55,6 +55,7 @@ class Cluster : public BasicCluster {
   void RecordFault(std::string_view subject, std::string_view description);
 
   // Forks `step` of the run at `run_index`, which has committed it. No worker knows the fork yet.
+  // It lists the abandoned steps on the disks of the running workers.
   void CreateFork(int run_index, Step step, const std::vector<std::string>& overrides);
   // Tells a running worker the newest fork, as `farpipe fork` does.
   void AnnounceFork(Machine& machine);
@@ -83,7 +84,7 @@ class Cluster : public BasicCluster {
  private:
   void OnEvent(Machine& machine, const Event& event) override;
   void OnJobStarted(Machine& machine, const JobLabel& label, Duration duration) override;
-  void OnDiskJobEnded(Machine& machine) override { CheckDisk(machine); }
+  void OnDiskJobEnded(Machine& machine) override;
   void OnRunRequired(Machine& machine, int run_index) override;
   void OnOutcome(Machine& machine, const NodeOutcome& outcome) override;
 
@@ -106,9 +107,17 @@ class Cluster : public BasicCluster {
   // Both pass the disk to the checker of the run that it holds.
   void CheckDisk(Machine& machine);
   void CheckReplacedDisk(Machine& machine);
+  // Returns the checkpoints on the disk that the newest run of `history` has abandoned.
+  static std::vector<CheckpointFile> ListAbandonedFiles(Machine& machine,
+                                                        const RunHistory& history);
+  // Sets `unlisted_files_` for a process that starts in the run at `run_index`.
+  void RecordUnlistedFiles(Machine& machine, int run_index);
+  // Throws Violation if one of them is gone although no later run has committed its step.
+  void CheckUnlistedFiles(Machine& machine);
 
   ExemptionChecker exemptions_{world_};
   std::deque<SimulatedRun> runs_;
+  std::map<const Machine*, std::vector<CheckpointFile>> unlisted_files_;
   std::function<void(const Machine&, const Event&)> event_listener_;
   Time settled_time_{0};
   std::optional<WorkMeter> work_meter_;  // During RunUntilStalled.

@@ -13,8 +13,14 @@ SafetyChecker& Cluster::AddRun(SimulatedRun run) {
 }
 
 void Cluster::CreateFork(int run_index, Step step, const std::vector<std::string>& overrides) {
-  AddRun(CreateSimulatedFork(runs_, run_index, step, overrides))
-      .InheritCommits(*runs_[run_index].checker, step);
+  SimulatedRun run = CreateSimulatedFork(runs_, run_index, step, overrides);
+  for (Machine& machine : machines_) {
+    if (!machine.process) continue;
+    for (const CheckpointFile& file : ListAbandonedFiles(machine, run.history)) {
+      run.history.back().listed_steps.insert({file.run_index, file.step});
+    }
+  }
+  AddRun(std::move(run)).InheritCommits(*runs_[run_index].checker, step);
   RecordFault("", DescribeFork(runs_.back().history));
   for (Machine& machine : machines_) {
     if (machine.outcome) StartWorker(machine);
@@ -84,6 +90,44 @@ void Cluster::CheckDisk(Machine& machine) {
   SimulatedRun& run = runs_[*machine.disk_run_index];
   run.replaced_disks.erase(&machine) > 0 ? run.checker->OnDiskReplaced(machine)
                                          : run.checker->OnDiskChanged(machine);
+}
+
+void Cluster::OnDiskJobEnded(Machine& machine) {
+  CheckDisk(machine);
+  CheckUnlistedFiles(machine);
+}
+
+std::vector<CheckpointFile> Cluster::ListAbandonedFiles(Machine& machine,
+                                                        const RunHistory& history) {
+  if (history.empty()) return {};
+  std::vector<CheckpointFile> files =
+      StoreReader(machine.disk, kStateDirectory, history).ListAllCheckpointFiles();
+  std::erase_if(files, [&](const CheckpointFile& file) {
+    return IsInLine(history, file.run_index, file.step);
+  });
+  return files;
+}
+
+void Cluster::RecordUnlistedFiles(Machine& machine, int run_index) {
+  const RunHistory& history = runs_[run_index].history;
+  std::vector<CheckpointFile>& files = unlisted_files_[&machine];
+  files = ListAbandonedFiles(machine, history);
+  std::erase_if(files, [&](const CheckpointFile& file) {
+    return std::ranges::any_of(history, [&](const RunRecord& run) {
+      return run.listed_steps.contains({file.run_index, file.step});
+    });
+  });
+}
+
+void Cluster::CheckUnlistedFiles(Machine& machine) {
+  std::erase_if(unlisted_files_[&machine], [&](const CheckpointFile& file) {
+    if (machine.disk.Exists(file.path)) return false;
+    for (int index = file.run_index + 1; index <= machine.run_index; ++index) {
+      if (runs_[index].checker->GetCommitStep() >= file.step) return true;
+    }
+    throw Violation("{} deleted step {} of run {}, which no fork has listed or passed",
+                    machine.worker.name, file.step, file.run_index);
+  });
 }
 
 void Cluster::CheckReplacedDisk(Machine& machine) {

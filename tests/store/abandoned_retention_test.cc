@@ -18,9 +18,12 @@ RunHistory CreateHistory(const std::vector<std::pair<int, int64_t>>& forks) {
   return history;
 }
 
-bool HasExpired(const RunHistory& history, int run_index, int64_t step, int64_t safe_step) {
-  return HasAbandonedStepExpired(history, {run_index, Step(step)},
-                                 FindSnapshotRun(history, kPolicy, Step(safe_step)));
+// Every fork has listed the step.
+bool HasExpired(RunHistory history, int run_index, int64_t step, int64_t safe_step) {
+  const StepId id{run_index, Step(step)};
+  for (RunRecord& run : history) run.listed_steps = {id};
+  return HasAbandonedStepExpired(history, {}, id,
+                                 FindSafeSnapshot(history, kPolicy, Step(safe_step)));
 }
 
 TEST(AbandonedRetentionTest, StepsAfterARollbackExpireWithItsFirstSnapshot) {
@@ -69,9 +72,63 @@ TEST(AbandonedRetentionTest, DescriptionOmitsPinnedAndUncommittedSteps) {
   PinInventory inventory{.pins = {{300, 0, 1}}, .commit_steps = {{0, Step(401)}}};
   for (const int64_t step : {200, 300, 400, 401, 402})
     inventory.stages[{0, Step(step)}] = {Stage(0)};
-  EXPECT_THAT(DescribeExpiringSteps(inventory, CreateHistory({{0, 200}})),
+  EXPECT_THAT(ListExpiringSteps(inventory, CreateHistory({{0, 200}}), false).text,
               testing::EndsWith(":\n  --run 0 --step 400,401\n"));
-  EXPECT_EQ(DescribeExpiringSteps(inventory, CreateHistory({{0, 401}})), "");
+  EXPECT_EQ(ListExpiringSteps(inventory, CreateHistory({{0, 401}}), false).text, "");
+}
+
+TEST(AbandonedRetentionTest, ListingNamesPartialStepsApartFromThePinnableOnes) {
+  PinInventory inventory{.commit_steps = {{0, Step(401)}}, .stage_count = 2};
+  inventory.stages = {{{0, Step(400)}, {Stage(0)}},
+                      {{0, Step(401)}, {Stage(0), Stage(1)}},
+                      {{0, Step(402)}, {Stage(0), Stage(1)}}};
+  const RunHistory history = CreateHistory({{0, 200}});
+  const ExpiringSteps stopped =
+      ListExpiringSteps(inventory, history, /*includes_uncommitted=*/true);
+  EXPECT_THAT(stopped.text, testing::HasSubstr(":\n  step 400,402 of run 0\n"));
+  EXPECT_THAT(stopped.text, testing::EndsWith(":\n  --run 0 --step 401\n"));
+  EXPECT_EQ(stopped.steps.size(), 3);
+  EXPECT_EQ(ListExpiringSteps(inventory, history, /*includes_uncommitted=*/false).steps,
+            (std::set<StepId>{{0, Step(400)}, {0, Step(401)}}));
+}
+
+constexpr StepId kUnlistedStep{0, Step(750)};
+
+bool HasUnlistedStepExpired(const RunHistory& history, const PinSet& pins, int64_t safe_step) {
+  return HasAbandonedStepExpired(history, pins, kUnlistedStep,
+                                 FindSafeSnapshot(history, kPolicy, Step(safe_step)));
+}
+
+TEST(UnlistedStepTest, StaysUntilASafeSnapshotHasPassedIt) {
+  RunHistory history = CreateHistory({{0, 200}});
+  history[1].listed_steps = {{0, Step(749)}, {0, Step(751)}};
+  EXPECT_TRUE(IsUnlistedStep(history, {}, kUnlistedStep));
+  EXPECT_FALSE(HasUnlistedStepExpired(history, {}, 799));
+  EXPECT_TRUE(HasUnlistedStepExpired(history, {}, 800));
+}
+
+TEST(UnlistedStepTest, ExpiresWithTheSnapshotOfALaterForkThatListsIt) {
+  RunHistory history = CreateHistory({{0, 200}, {1, 350}});
+  history[2].listed_steps = {kUnlistedStep};
+  EXPECT_FALSE(IsUnlistedStep(history, {}, kUnlistedStep));
+  EXPECT_FALSE(HasUnlistedStepExpired(history, {}, 399));
+  EXPECT_TRUE(HasUnlistedStepExpired(history, {}, 400));
+}
+
+TEST(UnlistedStepTest, ReleaseCountsAsAListing) {
+  const RunHistory history = CreateHistory({{0, 200}});
+  const PinSet pins = {CreateRelease(history, kUnlistedStep)};
+  EXPECT_TRUE(ListKeptSteps(pins, history).empty());
+  EXPECT_FALSE(HasUnlistedStepExpired(history, pins, 299));
+  EXPECT_TRUE(HasUnlistedStepExpired(history, pins, 300));
+}
+
+TEST(UnlistedStepTest, ListingAndReleaseEndWhenTheRollbackIsUndone) {
+  RunHistory history = CreateHistory({{0, 200}, {0, 750}, {0, 100}});
+  history[1].listed_steps = {kUnlistedStep};
+  const PinSet pins = {CreateRelease({history[0], history[1]}, kUnlistedStep)};
+  EXPECT_TRUE(IsUnlistedStep(history, pins, kUnlistedStep));
+  EXPECT_FALSE(HasUnlistedStepExpired(history, pins, 700));
 }
 
 }  // namespace

@@ -128,7 +128,7 @@ TEST(RetentionFilesTest, PinsAgainWhenAChangeIsRepeatedAfterItsPinsWereRemoved) 
     files.AdoptPolicy({1, 2, 200, 2, 0, Step(2000)}, {}, Step(250));
     files.AdoptPolicy({1, 2, 1000, 2, 0, Step(2000)}, checkpoints, Step(250));
     ASSERT_THAT(files.ListPins(), ElementsAre(Step(200)));
-    files.AddPins(CreateRemovals(files.ReadPins(), {}, {0, Step(200)}));
+    files.AddPins(CreateRemovals(files.ReadPins(), {}, {{0, Step(200)}}));
     ASSERT_THAT(files.ListPins(), IsEmpty());
   }
 }
@@ -138,7 +138,7 @@ TEST(RetentionFilesTest, ALateRemovalDoesNotEndThePinsOfARepeatedChange) {
   file_system.CreateDirectory("/state");
   RetentionFiles files(file_system, "/state");
   for (int repetition = 0; repetition < 3; ++repetition) {
-    const PinSet removals = CreateRemovals(files.ReadPins(), {}, {0, Step(200)});
+    const PinSet removals = CreateRemovals(files.ReadPins(), {}, {{0, Step(200)}});
     files.AdoptPolicy({1, 2, 200, 2, 0, Step(2000)}, {}, Step(250));
     files.AdoptPolicy({1, 2, 1000, 2, 0, Step(2000)}, {Step(200)}, Step(250));
     files.AddPins(removals);

@@ -141,6 +141,7 @@ void LinkState::SetOwnCondition(bool ready, const std::string& disk_error) {
       own_record_.is_crash_looping == context_.IsCrashLooping() &&
       own_record_.is_lagging == context_.is_lagging &&
       own_record_.is_reserve == context_.is_reserve &&
+      own_record_.unlisted_steps == context_.unlisted_steps &&
       own_record_.is_draining == context_.is_draining &&
       own_record_.job_failure == context_.job_failure &&
       own_record_.has_data == (dataset != nullptr) &&
@@ -162,6 +163,7 @@ void LinkState::SetOwnCondition(bool ready, const std::string& disk_error) {
   own_record_.is_crash_looping = context_.IsCrashLooping();
   own_record_.is_lagging = context_.is_lagging;
   own_record_.is_reserve = context_.is_reserve;
+  own_record_.unlisted_steps = context_.unlisted_steps;
   own_record_.is_draining = context_.is_draining;
   own_record_.job_failure = context_.job_failure;
   own_record_.data_error = context_.data_error;

@@ -7,25 +7,29 @@ namespace farpipe {
 namespace {
 
 constexpr Duration kRetryDelay = seconds(30);
+// They are part of the worker's record, which is flooded.
+constexpr size_t kMaxReportedStepCount = 64;
 
 }  // namespace
 
 // The run does not depend on these files, so the disk does not count as failed.
 void AbandonedRunCleaner::OnJobFailed(const std::string& error) {
   is_busy_ = false;
-  listed_run_index_and_pin_count_ = {};
+  listed_version_.reset();
   retry_time_ = context_.now + kRetryDelay;
   context_.RecordWarning(error);
 }
 
-void AbandonedRunCleaner::ListFiles(int snapshot_run_index) {
+void AbandonedRunCleaner::ListFiles(StepId snapshot) {
   is_busy_ = true;
   disk_.Submit(
-      [this, snapshot_run_index](Store& store) -> Completion {
-        return [this, files = ListExpiredAbandonedFiles(store.reader(), context_.options.history,
-                                                        snapshot_run_index)] {
+      [this, snapshot, pins = context_.pins.entries()](Store& store) -> Completion {
+        return [this, files = ListAbandonedFiles(store.reader(), context_.options.history, pins,
+                                                 snapshot)] {
           is_busy_ = false;
-          files_ = files;
+          files_ = files.expired_files;
+          std::set<StepId>& steps = context_.unlisted_steps = files.unlisted_steps;
+          while (steps.size() > kMaxReportedStepCount) steps.erase(steps.begin());
         };
       },
       std::bind_front(&AbandonedRunCleaner::OnJobFailed, this));
@@ -40,7 +44,7 @@ void AbandonedRunCleaner::DeleteNextFile() {
   is_busy_ = true;
   disk_.Submit(
       [this, expired_file = *file](Store& store) -> Completion {
-        DeleteAbandonedFile(store.reader().file_system(), expired_file);
+        DeleteAbandonedFiles(store.reader().file_system(), {expired_file});
         return [this] { is_busy_ = false; };
       },
       std::bind_front(&AbandonedRunCleaner::OnJobFailed, this));
@@ -65,11 +69,14 @@ void AbandonedRunCleaner::DeleteExpiredFiles(const WorkerRoster& roster) {
   if (options.history.empty() || options.replayed_run_index) return;
   if (is_busy_ || !disk_.IsOpen() || context_.now < retry_time_) return;
   safe_step_ = std::max(safe_step_, FindSafeStep(roster));
-  const int run_index = FindSnapshotRun(options.history, context_.retention, safe_step_);
-  if (run_index == 0) return;
-  const std::pair version(run_index, context_.pins.entries().size());
-  if (std::exchange(listed_run_index_and_pin_count_, version) != version)
-    return ListFiles(run_index);
+  const StepId snapshot = FindSafeSnapshot(options.history, context_.retention, safe_step_);
+  // A later snapshot of the same run expires only unlisted steps.
+  if (listed_version_ && listed_version_->first.run_index == snapshot.run_index &&
+      context_.unlisted_steps.empty()) {
+    listed_version_->first = snapshot;
+  }
+  const std::pair version(snapshot, context_.pins.entries().size());
+  if (std::exchange(listed_version_, version) != version) return ListFiles(snapshot);
   DeleteNextFile();
 }
 

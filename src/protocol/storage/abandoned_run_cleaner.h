@@ -10,7 +10,8 @@
 namespace farpipe {
 
 // Deletes the checkpoints that forks have abandoned, as store/abandoned_retention.h decides, one
-// per disk job. CheckpointManager has only those of the current lineage.
+// per disk job. CheckpointManager has only those of the current lineage. Maintains
+// Context::unlisted_steps.
 class AbandonedRunCleaner {
  public:
   AbandonedRunCleaner(Context& context, Disk& disk, const Ledger& ledger,
@@ -23,7 +24,7 @@ class AbandonedRunCleaner {
  private:
   // Returns the newest snapshot that is mirrored, and in this worker's log.
   Step FindSafeStep(const WorkerRoster& roster) const;
-  void ListFiles(int snapshot_run_index);
+  void ListFiles(StepId snapshot);
   void DeleteNextFile();
   void OnJobFailed(const std::string& error);
 
@@ -35,8 +36,9 @@ class AbandonedRunCleaner {
   bool is_busy_ = false;
   Step safe_step_;                     // The maximum of FindSafeStep.
   std::vector<CheckpointFile> files_;  // Expired, but their deletion may be deferred.
-  // What `files_` was listed for. The copies of pinned steps arrive at any time.
-  std::pair<int, size_t> listed_run_index_and_pin_count_;
+  // The snapshot and the pin count that `files_` was listed for. The copies of pinned steps arrive
+  // at any time.
+  std::optional<std::pair<StepId, size_t>> listed_version_;
   Time retry_time_ = Time::min();
 };
 
