@@ -117,12 +117,28 @@ std::set<Step> ListOriginSteps(const RunHistory& history) {
   return steps;
 }
 
-Step FindLastDataChange(const RunHistory& history) {
+std::set<Step> ListDataChanges(const RunHistory& history) {
+  const auto get_loss_settings = [](const RunRecord& run) {
+    const TrainingSettings training = ParseDefinition(run.definition).training;
+    return std::tuple(training.sequence_length, training.assistant_only_loss,
+                      training.mask_documents, training.end_of_document_token,
+                      training.start_of_document_token);
+  };
+  std::set<Step> steps;
   for (int index = GetCurrentRunIndex(history); index > 0; index = history[index].parent_index) {
     const RunRecord& fork = history[index];
-    if (!HasData(history[fork.parent_index], fork.data_digest.value())) return fork.fork_step;
+    const RunRecord& parent = history[fork.parent_index];
+    if (!HasData(parent, fork.data_digest.value()) ||
+        get_loss_settings(parent) != get_loss_settings(fork)) {
+      steps.insert(fork.fork_step);
+    }
   }
-  return Step(0);
+  return steps;
+}
+
+Step FindLastDataChange(const RunHistory& history) {
+  const std::set<Step> steps = ListDataChanges(history);
+  return steps.empty() ? Step(0) : *steps.rbegin();
 }
 
 int FindComputingRun(const RunHistory& history, int run_index, Step step) {

@@ -85,7 +85,10 @@ bool IsInLine(const RunHistory& history, int run_index, Step step);
 Step FindMaxStep(const RunHistory& history, const RunDefinition& definition);
 // The steps at which the current run and its ancestors were forked.
 std::set<Step> ListOriginSteps(const RunHistory& history);
-// Returns the step after which the current run's line last changed its data, or 0.
+// Returns the steps after which the current run's line changed its data, or the settings that
+// decide which tokens the loss covers and what they attend to. Losses do not compare across them.
+std::set<Step> ListDataChanges(const RunHistory& history);
+// Returns the last of those, or 0.
 Step FindLastDataChange(const RunHistory& history);
 
 // Returns the index of the run that computed `step` in the commit log of the run at `run_index`.

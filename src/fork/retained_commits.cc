@@ -47,13 +47,20 @@ const RunCommit& RetainedCommits::GetNewestCommit() const {
   return commits_.rbegin()->second;
 }
 
-// A commit's loss precedes its update, so only a later commit shows that its state is usable.
-const RunCommit* RetainedCommits::FindRecoveryCommit() const {
+// A commit's loss precedes its update, so only a later commit shows that its state is usable. For
+// the same reason, the first loss on new data is that of the origin, even if the fork diverges at
+// once.
+const RunCommit* RetainedCommits::FindRecoveryCommit(
+    const std::map<Step, double>& initial_losses) const {
   constexpr double kMaxLossIncrease = 1.1;
   constexpr int kMinAgeSteps = 3;
   const RunCommit* selected = nullptr;
   double min_loss = std::numeric_limits<double>::infinity();
+  auto next_change = initial_losses.begin();
   for (const auto& [step, commit] : commits_) {
+    for (; next_change != initial_losses.end() && next_change->first < step; ++next_change) {
+      min_loss = next_change->second;
+    }
     min_loss = std::min(min_loss, commit.record.loss);
     const bool is_usable =
         last_step_ - step >= kMinAgeSteps && commit.record.loss <= kMaxLossIncrease * min_loss;

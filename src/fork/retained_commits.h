@@ -25,7 +25,8 @@ class RetainedCommits {
   const RunCommit& GetNewestCommit() const;
 
   // Returns a commit from before the loss began to diverge, or null if none is retained.
-  const RunCommit* FindRecoveryCommit() const;
+  // `initial_losses` has the steps of ListDataChanges, each with the loss of the step after it.
+  const RunCommit* FindRecoveryCommit(const std::map<Step, double>& initial_losses) const;
 
   // The last step in the current run's commit logs.
   Step last_step() const { return last_step_; }
