@@ -45,7 +45,14 @@ def test_fork_through_a_stale_majority_can_be_undone(run):
     group = FixedAddressGroup(run, {**ENDLESS_RUN, **FIXED_STAGES, **ALL_SNAPSHOTS}, names="abcde")
     group.start_workers(stages)
     for name in stages:
-        group.wait_for_step(name, 12)
+        group.wait_for_step(name, 1)
+    fork_step = wait_until(
+        lambda: next((step for step in sorted(list_steps(group.get_directory("a"), 0))
+                      if step % 5 == 0 and all(name in group.list_holders(step, stage)
+                                               for name, stage in stages.items())), None),
+        "all workers hold one snapshot")
+    for name in stages:
+        group.wait_for_step(name, fork_step)
     group.kill(*stale_stages)
     stale_step = max(max(list_steps(group.get_directory(name), 0)) for name in stale_stages)
     last_step = stale_step - stale_step % 5 + 40
@@ -55,11 +62,6 @@ def test_fork_through_a_stale_majority_can_be_undone(run):
     group.kill(*current_stages)
 
     group.start_paused(stale_stages)
-    snapshot_steps = set.intersection(*(
-        set().union(*(list_steps(group.get_directory(name), 0) for name in names))
-        for names in ["a", "bc", "d", "e"]))
-    fork_step = max(step for step in snapshot_steps if step % 5 == 0
-                    and step <= len(group.read_commits("a")))
     group.fork("a", {"training.steps": last_step - 10}, "--fork-at", fork_step, "--force")
     group.start_workers(current_stages, "--paused")
     group.wait_for_pause(stages)
