@@ -195,7 +195,10 @@ Step RestoreStateDirectory(ArchiveReader& archive, const RestoreRequest& request
   // Without a policy, the next start would pin what it finds.
   RetentionFiles files = store.GetRetentionFiles();
   if (!files.HasPolicy()) files.ApplyPolicyChange({.policy = request.policy});
-  RecordDirectoryIdentity(request.state_directory);
+  // A new worker of a copy restores the origin of the copy's fork too.
+  if (archive.run_ids().contains(GetCurrentRunIndex(history))) {
+    RecordDirectoryIdentity(request.state_directory);
+  }
   AbandonRestore(request.state_directory);
   return *step;
 }

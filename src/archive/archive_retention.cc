@@ -12,9 +12,11 @@ std::set<StepId> ListPermanentSteps(const RunHistory& history, const PinSet& pin
     steps.insert(IdentifyStep(history, pin.run_index, Step(pin.step)));
   }
   // A side branch has no checkpoint from before its own origin.
-  for (int index = GetCurrentRunIndex(history); index > 0; index = history[index].parent_index) {
+  int branch_index = GetCurrentRunIndex(history);
+  while (branch_index > 0 && !history[branch_index].is_side_branch) --branch_index;
+  for (int index = GetCurrentRunIndex(history); index >= std::max(branch_index, 1);
+       index = history[index].parent_index) {
     steps.insert(IdentifyStep(history, history[index].parent_index, history[index].fork_step));
-    if (history[index].is_side_branch) break;
   }
   return steps;
 }

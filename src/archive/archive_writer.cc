@@ -76,7 +76,7 @@ bool ArchiveWriter::IsSpared(StepId id) const {
 
 void ArchiveWriter::DeleteExpiredSteps(const ArchiveRetention& retention) {
   if (is_copy_) {
-    throw Error("{} is a copy, so it deletes nothing; delete its `{}` if the original is gone",
+    throw Error("{} is a copy, so it deletes nothing; empty its `{}` if the original is gone",
                 options_.source.state_directory.string(), kArchiveOwnerName);
   }
   // A restart may have omitted the setting, and the archive has the only copies.

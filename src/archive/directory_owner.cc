@@ -2,7 +2,10 @@
 
 #include <sys/stat.h>
 
+#include <algorithm>
+
 #include "store/files.h"
+#include "store/stored_record.h"
 
 namespace farpipe {
 namespace {
@@ -23,9 +26,26 @@ std::pair<std::string, std::string> ReadIdentity(const fs::path& directory) {
 bool IsCopiedDirectory(const fs::path& state_directory) {
   const std::optional<std::string> text =
       ReadTextIfPresent(GetPosixFileSystem(), state_directory / kArchiveOwnerName);
-  if (!text) return false;
+  if (!text || text->empty()) return false;
   const auto [inode, path] = ReadIdentity(state_directory);
   return !text->starts_with(inode) && !text->ends_with("\n" + path);
+}
+
+void CheckDirectoriesOwnArchive(const std::vector<fs::path>& state_directories,
+                                const std::string& location) {
+  const auto has_file = [](const fs::path& directory) {
+    return GetPosixFileSystem().Exists(directory / kArchiveOwnerName);
+  };
+  const auto copy = std::ranges::find_if(state_directories, IsCopiedDirectory);
+  const bool is_copy = copy != state_directories.end();
+  if (!is_copy && std::ranges::any_of(state_directories, has_file)) return;
+  throw IncompatibilityError(
+      "{} {}, so its fork does not replace the original's run in the archive {}; give it its own "
+      "checkpoint.archive. If the original is gone, put an empty file `{}` into each state "
+      "directory",
+      (is_copy ? *copy : state_directories.at(0)).string(),
+      is_copy ? "is a copy" : "has not used this archive before, and may be a copy", location,
+      kArchiveOwnerName);
 }
 
 void RecordDirectoryIdentity(const fs::path& state_directory) try {

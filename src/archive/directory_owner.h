@@ -4,15 +4,22 @@
 // must not replace the original's run there.
 
 #include <filesystem>
+#include <string>
+#include <vector>
 
 namespace farpipe {
 
 inline constexpr const char* kArchiveOwnerName = "archive_owner";
 
 // Whether both the path and the inode of the directory differ from those that it records. So one
-// that was moved, mounted elsewhere or restored in place is no copy.
+// that was moved, mounted elsewhere or restored in place is no copy, and neither is one whose file
+// the user has emptied.
 bool IsCopiedDirectory(const std::filesystem::path& state_directory);
-// Durably records them. A failed disk is no error.
+// Throws IncompatibilityError if one of `state_directories` is a copy, or if none has the file: a
+// copy may be older than the archive.
+void CheckDirectoriesOwnArchive(const std::vector<std::filesystem::path>& state_directories,
+                                const std::string& location);
+// Durably records the path and the inode. A failed disk is no error.
 void RecordDirectoryIdentity(const std::filesystem::path& state_directory);
 
 }  // namespace farpipe

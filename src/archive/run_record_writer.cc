@@ -32,6 +32,12 @@ void CheckArchiveAcceptsRun(const ArchiveReader& archive, const RunHistory& hist
   }
 }
 
+bool HasLaterForks(const ArchiveReader& archive, const RunHistory& history) {
+  return ExtendsHistory(archive.history(), history) &&
+         std::ranges::equal(std::span(archive.history()).first(history.size()), history, {},
+                            &RunRecord::is_side_branch, &RunRecord::is_side_branch);
+}
+
 RunHistory CreateArchivedHistory(RunHistory history) {
   for (RunRecord& run : history) run.is_from_archive = false;
   return history;
@@ -45,14 +51,12 @@ void UploadRunRecord(ArchiveReader& archive, const RunHistory& history,
     // The keys name the runs too, and the record is repaired below.
   }
   CheckArchiveAcceptsRun(archive, history);
+  if (!archive.run_ids().empty() && !archive.run_ids().contains(GetCurrentRunIndex(history))) {
+    CheckDirectoriesOwnArchive(state_directories, archive.location());
+  }
   for (const std::filesystem::path& directory : state_directories) {
     if (archive.run_ids().empty() || !IsCopiedDirectory(directory)) {
       RecordDirectoryIdentity(directory);
-    } else if (!archive.run_ids().contains(GetCurrentRunIndex(history))) {
-      throw IncompatibilityError(
-          "{} is a copy, so its fork does not replace the original's run in the archive {}; give "
-          "it its own checkpoint.archive, or delete the `{}` files if the original is gone",
-          directory.string(), archive.location(), kArchiveOwnerName);
     }
   }
   const std::string prefix = GetArchiveKey(

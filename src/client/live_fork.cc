@@ -7,6 +7,7 @@
 #include <thread>
 
 #include "client/retention_lease.h"
+#include "fork/archive_check.h"
 #include "fork/retained_commits.h"
 #include "kernels/thread_pool.h"
 
@@ -72,6 +73,10 @@ class ClusterFork {
     CheckHistoryIsKnown();
     if (!request_.step) CheckLastCommitIsKnown();
     if (!request_.step) CheckAbsentWorkersAreNotAhead();
+    for (const RunLocator::Contact& contact : contacts_) {
+      if (!request_.step)
+        CheckArchiveIsNotAhead(contact.status.archive.steps, history_, last_step_);
+    }
     const RunHistory history = history_;
     if (request_.takes_parent_data ||
         std::ranges::any_of(request_.file_config.given_settings, IsDataSetting) ||

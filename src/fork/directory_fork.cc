@@ -1,7 +1,9 @@
 #include "fork/directory_fork.h"
 
+#include "fork/archive_check.h"
 #include "fork/history_repair.h"
 #include "fork/legacy_definition.h"
+#include "fork/released_branch.h"
 #include "fork/retained_commits.h"
 #include "fork/run_selection.h"
 #include "fork/stored_mixtures.h"
@@ -73,6 +75,7 @@ ForkResult ForkDirectory(const ForkRequest& request) {
   file_system.LockDirectory(output_directory);  // The checks below assume a stopped run.
   CheckDirectoryIsCompatible(output_directory);
   if (!request.is_dry_run) RepairOutputHistories(output_directory);
+  if (!request.is_dry_run) MigrateReleasedBranch(output_directory);
   std::vector<std::unique_ptr<DirectoryLock>> locks;
   locks.push_back(file_system.LockDirectory(output_directory));
   std::vector<fs::path> directories = ListStateDirectories(file_system, output_directory);
@@ -81,6 +84,9 @@ ForkResult ForkDirectory(const ForkRequest& request) {
     locks.push_back(file_system.LockDirectory(directory));
 
   const auto [history, commit, last_step] = SelectDirectoryCommit(request);
+  if (!request.step) {
+    CheckArchiveIsNotAhead(ListArchivedSteps(output_directory, history), history, last_step);
+  }
   ForkResult result;
   const ForkPlan plan(request, history, commit);
   plan.AppendFork(commit, last_step, result);

@@ -8,6 +8,7 @@
 #include "data/tokenizer_record.h"
 #include "fork/directory_fork.h"
 #include "fork/layer_move.h"
+#include "fork/released_branch.h"
 #include "fork/run_selection.h"
 #include "fork/source_archive.h"
 #include "fork/stored_mixtures.h"
@@ -26,7 +27,6 @@ namespace fs = std::filesystem;
 
 // Renaming this to the state directory commits the fork.
 constexpr const char* kStagingDirectoryName = "state.tmp";
-constexpr const char* kCopyMarkerName = "copied";
 // What a run records about its data and its tokenizer.
 constexpr std::array kInputDirectoryNames = {"inputs", "tokenizer", "data_sources"};
 
@@ -299,6 +299,9 @@ void AssignCopyToWorker(const fs::path& output_directory, const ClusterConfig& c
   for (int index = 1; fs::exists(target) && !fs::is_empty(target); ++index) {
     target = workers_directory / fmt::format("fork-copy-{}", index);
   }
+  // Workers serve and archive only the inputs in their own directories.
+  WriteInputRecord(output_directory / kTrainerStateDirectoryName,
+                   ReadInputRecord(output_directory));
   file_system.RenameFile(output_directory / kTrainerStateDirectoryName, target);
   file_system.SyncDirectory(workers_directory);
   file_system.SyncDirectory(output_directory);

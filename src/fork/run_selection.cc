@@ -10,6 +10,7 @@
 #include "fork/fork_copy.h"
 #include "fork/history_repair.h"
 #include "fork/legacy_definition.h"
+#include "fork/released_branch.h"
 #include "fork/retained_commits.h"
 #include "stage/initial_weights.h"
 #include "stage/load_config.h"
@@ -143,6 +144,7 @@ Config SelectRun(const Config& config, const fs::path& output_directory, bool is
                            IdentifyCommandData(config, history, output_directory));
   };
   if (!is_dry_run) RepairOutputHistories(output_directory, check_command);
+  if (!is_dry_run) MigrateReleasedBranch(output_directory);
   CheckClusterCanResume(config.cluster, output_directory);
   RunHistory history = ReadOutputHistory(output_directory);
   RepairLegacyDefinition(output_directory, config.data, history);

@@ -78,7 +78,7 @@ void AdoptArchivedRun(const Config& config, const fs::path& output_directory, bo
   } catch (const DamageError&) {
     // RecordRunHistory repairs the records, or refuses those of another run.
   }
-  if (!stored.empty() && !ExtendsHistory(archive.history(), stored)) {
+  if (!stored.empty() && !HasLaterForks(archive, stored)) {
     return CheckArchiveAcceptsRun(archive, stored);
   }
   const std::string error = FindArchivedRunError(archive, config, /*checks_data=*/stored.empty());

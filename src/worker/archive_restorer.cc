@@ -113,13 +113,13 @@ Task<> ArchiveRestorer::AttemptRestore(const RunSelectorOptions& selector) {
     *stored = ReadRunHistory(options.state_directory);
     // The disk may have failed to record a fork that the worker has adopted.
     if (options.config.history.size() > stored->size()) *stored = options.config.history;
-    if (!stored->empty() && !ExtendsHistory(archive->history(), *stored)) {
+    if (!stored->empty() && !HasLaterForks(*archive, *stored)) {
       CheckArchiveAcceptsRun(*archive, *stored);
     }
   };
   if (!co_await RunUnlessObsolete(read_archive, /*writes_store=*/false)) co_return;
   if (archive->history().empty()) co_return;
-  const bool adopts = stored->empty() || ExtendsHistory(archive->history(), *stored);
+  const bool adopts = stored->empty() || HasLaterForks(*archive, *stored);
   const RunHistory history = adopts ? archive->history() : *stored;
   std::set<StepId> ids;
   for (const auto& entry : archive->steps()) ids.insert(entry.first);

@@ -1,5 +1,6 @@
 #include "worker/archive_supervisor.h"
 
+#include "archive/run_record_writer.h"
 #include "store/state_directories.h"
 #include "trainer/archived_run.h"
 #include "worker/background_job.h"
@@ -21,10 +22,9 @@ RunHistory AdoptLaterForks(const WorkerOptions& options, const RunHistory& runs)
   if (archive.run_ids().empty() || archive.run_ids().rbegin()->first < std::ssize(runs)) return {};
   archive.ReadHistory();
   const RunHistory& history = archive.history();
-  if (!ExtendsHistory(history, runs)) return {};
-  for (size_t index = 0; index < history.size(); ++index) {
-    const bool is_branch = index < runs.size() && runs[index].is_side_branch;
-    if (history[index].is_side_branch != is_branch) return {};
+  if (!HasLaterForks(archive, runs) ||
+      std::ranges::any_of(std::span(history).subspan(runs.size()), &RunRecord::is_side_branch)) {
+    return {};
   }
   RequestRestore(options.state_directory);
   RecordArchivedRun(archive, options.state_directory);

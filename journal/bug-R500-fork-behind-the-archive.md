@@ -1,0 +1,11 @@
+# R500: a plain fork of an outdated directory deleted the archive's later steps
+
+**Found by** an independent model's test of da3f1770. A run stopped at step 46 on one machine, and finished from its archive on another. `fork` on the first machine started at step 46, and the archive lost the finished model.
+
+**Cause.** `fork` took the directory's last commit for the run's, and read the archive only afterwards.
+
+**Fix.** Without `--fork-at`, a fork is refused if the archive has a later step of the run. A directory's fork lists the archive, and a cluster's fork takes its contacts' listings.
+
+**Limit.** An archive that cannot be read, or that the contacts have not listed yet, does not prevent a fork. Its later steps are then [unlisted](unlisted-abandoned-steps.md), and stay until the fork has passed them.
+
+**Tests.** `test_a_directory_behind_its_archive_is_forked_only_with_a_step`, and its twin for paused workers.

@@ -1,0 +1,116 @@
+"""Copies, side branches and outdated directories leave a run's archive as it is."""
+
+import shutil
+
+import pytest
+from archive_helpers import ArchivedCluster, list_archived_steps, list_keys
+from fork_helpers import (ALL_SNAPSHOTS, fork_directory, format_overrides, read_commits, run_fork,
+                          train, train_commits)
+from launched_run import check_success, create_workers, read_tree, run_farpipe
+from released_run_directories import StoredRun
+from run_layout import read_history
+
+LOWER_RATE = {"optimizer.learning_rate": 0.001}
+NO_ARCHIVE = {"checkpoint.archive": ""}
+SETTINGS = {"checkpoint.archive": "archive", "model.layers_per_stage": [1, 1], **ALL_SNAPSHOTS}
+
+
+@pytest.fixture
+def archive(run):
+    run.configure(create_workers([1, 1]), SETTINGS)
+    return run.directory / "archive"
+
+
+def test_a_directory_behind_its_archive_is_forked_only_with_a_step(run, archive, faults):
+    faults.set_rules("create train/state/checkpoints/step000000012 kill 0")
+    assert train(run).returncode != 0
+    faults.rule_path.unlink()
+    check_success(train(run, "other_machine"))
+    tree = read_tree(archive)
+    result = run_fork(run.directory / "train", settings={"training.steps": 40})
+    assert result.returncode == 1 and "the archive has step 30" in result.stderr, result
+    assert read_tree(archive) == tree and len(read_history(run.directory / "train")) == 1
+    fork_directory(run.directory / "train", 10, {"training.steps": 40})
+
+
+def test_paused_workers_behind_their_archive_are_forked_only_with_a_step(run, archive, faults):
+    cluster = ArchivedCluster(run, archive, {"a": (0, "east")}, {"model.layers_per_stage": [1]})
+    faults.set_rules("create workers/a/checkpoints/step000000012 kill 0")
+    cluster.start_members()
+    assert cluster.wait_for_exit() != [0]
+    faults.rule_path.unlink()
+    check_success(train(run, "other_machine"))
+    cluster.start_members("--paused")
+    cluster.wait_for_pause("a")
+    cluster.wait_for_archive("a", 30)
+    result = cluster.query("fork", "a", "--set=training.steps=40")
+    assert result.returncode == 1 and "the archive has step 30" in result.stderr, result
+
+
+def test_a_copy_from_before_the_archive_adds_a_fork_only_when_told_to(run, archive):
+    check_success(train(run, settings=NO_ARCHIVE))
+    copy = shutil.copytree(run.directory / "train", run.directory / "copy")
+    check_success(train(run))
+    tree = read_tree(archive)
+    fork_directory(copy, 10, LOWER_RATE)
+    assert "may be a copy" in check_success(train(run, "copy")).stderr
+    assert read_tree(archive) == tree
+    (copy / "state" / "archive_owner").write_text("")
+    check_success(train(run, "copy"))
+    assert (1, 30) in list_archived_steps(list_keys(archive))
+
+
+def test_a_new_worker_of_a_copy_adds_no_fork(run, archive):
+    assert run.launch() == 0
+    tree = read_tree(archive)
+    run.output_directory = shutil.copytree(run.output_directory, run.directory / "copy")
+    fork_directory(run.output_directory, 10, LOWER_RATE)
+    run.configure(create_workers([1, 2]), SETTINGS)
+    run.launch()
+    assert len(run.read_commits()) == 30
+    assert read_tree(archive) == tree
+
+
+def test_a_released_side_branch_is_marked_as_one(run, monkeypatch):
+    monkeypatch.chdir(run.directory)
+    stored_run = StoredRun(run, "side_branch")
+    stored_run.extract_archive()
+    stored_run.finish_run()
+    for directory in [run.output_directory, run.output_directory / "state"]:
+        assert [record.get("is_side_branch") for record in read_history(directory)] == [
+            None, None, True]
+
+
+def test_a_branch_that_rolls_back_to_its_origin_completes_its_archive(run, archive):
+    train_commits(run, settings=NO_ARCHIVE)
+    train_commits(run, "train", 10, {**NO_ARCHIVE, **LOWER_RATE})
+    fork_directory(run.directory / "train", 20, {"training.seed": 2},
+                   ["--output", run.directory / "branch"])
+    check_success(train(run, "branch"))
+    result = check_success(train(run, "branch", 20, {"training.seed": 3}))
+    assert f"are in the archive {archive}." in result.stdout, result
+
+
+def test_the_workers_of_a_launched_branch_have_its_inputs(run, archive):
+    (run.directory / "text.jsonl").write_text(
+        "".join(f'{{"text": "word {index} and word {index % 97}"}}\n' for index in range(2000)))
+    check_success(run_farpipe("prepare", run.directory / "text.jsonl", "--vocab-size", 280,
+                              "--output", run.directory / "corpus"))
+    run.configure(create_workers([1, 1]), {**SETTINGS, "model.vocab_size": 280,
+                                           "data.train": ["corpus/train_*.bin"],
+                                           "data.validation": []})
+    check_success(train(run, settings=NO_ARCHIVE))
+    fork_directory(run.directory / "train", 20, LOWER_RATE, ["--output", run.output_directory])
+    assert run.launch() == 0
+    check_success(run_farpipe("export", archive, "--step", 20, "--output", run.directory / "model"))
+    assert (run.directory / "model" / "tokenizer.json").exists()
+
+
+def test_a_branch_does_not_follow_a_source_that_once_made_the_same_fork(run, archive):
+    check_success(train(run))
+    expected = train_commits(run, "train", 10, {"training.seed": 2})
+    train_commits(run, "train", 10, {"training.seed": 3})
+    check_success(run_farpipe("fork", run.directory / "train", "--fork-at", 10, "--output",
+                              run.output_directory, *format_overrides({"training.seed": 2})))
+    run.launch()
+    assert read_commits(run.output_directory) == expected
