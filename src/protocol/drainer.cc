@@ -40,10 +40,13 @@ void Drainer::PlanLeaderlessHandovers() {
         HandoverPlanner(context_, membership, inboxes.inventories, copy_planner)
             .PlanHandover(view, /*common_step=*/Step(0), orders);
     for (auto& [worker, states] : orders) {
-      overlay_.Publish(worker, CopyAssignment{.stage = stage,
-                                              .epoch = context_.epoch,
-                                              .states = std::move(states),
-                                              .is_handed_over = is_handed_over});
+      overlay_.Publish(
+          worker,
+          CopyAssignment{.stage = stage,
+                         .epoch = context_.epoch,
+                         .states = std::move(states),
+                         .handed_over_step =
+                             is_handed_over ? std::optional(view.committed_step) : std::nullopt});
     }
   }
 }
@@ -52,7 +55,12 @@ bool Drainer::IsHandedOver(Stage stage) const {
   const WorkerInfo* planner = overlay_.membership().FindCopyPlanner(stage);
   const CopyAssignment* assignment =
       planner != nullptr ? inboxes_[stage.value()].copy_assignment.Find(planner->name) : nullptr;
-  return assignment != nullptr && assignment->epoch == context_.epoch && assignment->is_handed_over;
+  // A planner whose log is behind overlooks the later states. A leader that has reached the drain's
+  // first step has issued the receipts of all later ones.
+  const Step required_step =
+      overlay_.membership().FindLeader(stage) != nullptr ? start_step_ : ledger_.GetCommittedStep();
+  return assignment != nullptr && assignment->epoch == context_.epoch &&
+         assignment->handed_over_step >= required_step;
 }
 
 bool Drainer::HasRecipient() const {
@@ -125,7 +133,10 @@ std::string Drainer::DescribeRemainingWork() const {
 
 std::optional<NodeOutcome> Drainer::UpdateDrain(bool is_ending) {
   if (!context_.is_draining) return std::nullopt;
-  if (!start_time_) start_time_ = context_.now;
+  if (!start_time_) {
+    start_time_ = context_.now;
+    start_step_ = ledger_.GetCommittedStep();
+  }
   if (disk_.IsHung() || checkpoints_.HasUnreadableFile()) {
     incomplete_report_end_ = context_.now + kRefreshInterval;
   }

@@ -61,6 +61,7 @@ class Drainer {
   Time incomplete_report_end_ = Time::min();
   std::optional<Step> first_saved_step_;
   std::optional<Time> start_time_;       // Of this worker's drain.
+  Step start_step_;                      // The last commit at that time.
   std::optional<Time> completion_time_;  // When it first had no remaining work.
   Step completion_step_;                 // The last commit at that time.
 };

@@ -29,7 +29,7 @@ class HandoverPlanner {
   // replace the one that is being handed over.
   void WithholdReceipts(const StageView& view, std::map<Step, StageReceipt>& receipts);
   // Adds the most urgent copy to `orders`, in place of those in the background. Adds an entry for
-  // each draining worker that has reported. Returns CopyAssignment::is_handed_over. `common_step`
+  // each draining worker that has reported. Returns whether the handover is complete. `common_step`
   // is that of RetentionLimits, or 0 if it is unknown.
   bool PlanHandover(const StageView& view, Step common_step, CopyOrders& orders) const;
 

@@ -137,9 +137,10 @@ struct CopyAssignment {
   std::vector<StateSource> states;
   std::optional<RetentionLimits> retention;  // For a worker that hosts no stage.
   std::vector<Step> optional_steps;          // Of `states`. See Inventory::lacks_snapshot_space.
-  bool is_handed_over = false;  // To a draining worker: the stage no longer needs its states.
+  // To a draining worker, once the stage no longer needs its states: the sender's last commit.
+  std::optional<Step> handed_over_step;
   bool needs_auditors = false;  // The stage needs even a worker that delays its commits.
-  FARPIPE_MESSAGE(CopyAssignment, stage, epoch, states, retention, optional_steps, is_handed_over,
+  FARPIPE_MESSAGE(CopyAssignment, stage, epoch, states, retention, optional_steps, handed_over_step,
                   needs_auditors)
 };
 

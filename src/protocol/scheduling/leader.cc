@@ -227,7 +227,7 @@ void Leader::PublishCopyAssignments(const StageView& view) {
   for (auto& [target, states] : copies) {
     if (!states.empty()) copy_targets_.insert(target);
     CopyAssignment assignment{stage_, context_.epoch, std::move(states)};
-    assignment.is_handed_over = is_handed_over;
+    if (is_handed_over) assignment.handed_over_step = view.committed_step;
     assignment.needs_auditors = needs_auditors;
     for (const StateSource& source : assignment.states) {
       const Step step = source.info.step;

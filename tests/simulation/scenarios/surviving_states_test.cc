@@ -56,6 +56,38 @@ TEST(SurvivingStatesTest, ADrainHandsOverTheMirrorOfALostSite) {
   EXPECT_GE(FindCompleteStep(new_machines), mirrored_step);
 }
 
+// Stage 1 has no leader, so the new worker plans its handover as the coordinator.
+TEST(SurvivingStatesTest, ADrainWaitsForAPlannerThatIsFetchingTheLog) {
+  const Oracle oracle = ComputeFenmarkOracle(1100, 1, 2);
+  Scenario scenario = CreateFenmarkScenario(oracle);
+  scenario.config.cluster.workers = {{"s0a", 0, "east"}, {"s1a", 1, "east"}};
+  scenario.config.runtime.rebalance_delay_ms = 0;
+  scenario.config.runtime.snapshot_every = 1000;
+  for (LinkConfig& link : scenario.config.cluster.links) link.round_trip_ms = 900;
+  scenario.costs.get_object_bytes = [](const ObjectKey& /*key*/) { return 1e3; };
+  Cluster cluster(scenario, oracle, 1);
+  cluster.StartAllWorkers();
+  cluster.RunUntilCommit(Step(1050), 10000s);
+  cluster.CutPower(cluster.GetMachine("s1a"));
+  cluster.AddMachine({"s0b", 0, "east"});
+  Machine& old_machine = cluster.GetMachine("s0a");
+  Machine& recipient = cluster.GetMachine("s0b");
+  cluster.StartWorker(recipient);
+  cluster.RunFor(20s);
+  const Step stored_step = FindCompleteStep({&old_machine});
+  ASSERT_GT(stored_step, FindCompleteStep({&recipient}));
+  cluster.AddMachine({"s0c", 0, "west"});
+  Machine& new_machine = cluster.GetMachine("s0c");
+  cluster.StartWorker(new_machine);
+  const auto has_commit = [&] {
+    return new_machine.process->GetNode().GetCommittedStep() > Step(0);
+  };
+  ASSERT_TRUE(cluster.RunUntil(has_commit, 20s));
+  ASSERT_LT(new_machine.process->GetNode().GetCommittedStep(), stored_step);
+  DrainWorkers(cluster, {&old_machine});
+  EXPECT_GE(FindCompleteStep({&new_machine, &recipient}), stored_step);
+}
+
 TEST(SurvivingStatesTest, AReplicaCountsForASiteLossOnlyWithItsState) {
   Scenario scenario = CreateTwoSiteScenario(/*state_bytes=*/500e6);
   for (WorkerConfig& worker : scenario.config.cluster.workers) worker.site = "east";
