@@ -8,3 +8,5 @@
 The current one would be a moving target while the run commits.
 
 **Test.** `SurvivingStatesTest.ADrainWaitsForAPlannerThatIsFetchingTheLog`. My first versions passed without the fix: an early snapshot or an ordinary second copy kept the planner busy until it had the log.
+
+**Twin (read, not reproduced).** The report also went to workers that were not draining, which could have taken it for their own later drain. Only draining workers get it now.

@@ -40,13 +40,12 @@ void Drainer::PlanLeaderlessHandovers() {
         HandoverPlanner(context_, membership, inboxes.inventories, copy_planner)
             .PlanHandover(view, /*common_step=*/Step(0), orders);
     for (auto& [worker, states] : orders) {
-      overlay_.Publish(
-          worker,
-          CopyAssignment{.stage = stage,
-                         .epoch = context_.epoch,
-                         .states = std::move(states),
-                         .handed_over_step =
-                             is_handed_over ? std::optional(view.committed_step) : std::nullopt});
+      CopyAssignment assignment{stage, context_.epoch, std::move(states)};
+      // The workers with an order are those that stay.
+      if (is_handed_over && assignment.states.empty()) {
+        assignment.handed_over_step = view.committed_step;
+      }
+      overlay_.Publish(worker, std::move(assignment));
     }
   }
 }

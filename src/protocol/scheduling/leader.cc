@@ -227,7 +227,11 @@ void Leader::PublishCopyAssignments(const StageView& view) {
   for (auto& [target, states] : copies) {
     if (!states.empty()) copy_targets_.insert(target);
     CopyAssignment assignment{stage_, context_.epoch, std::move(states)};
-    if (is_handed_over) assignment.handed_over_step = view.committed_step;
+    // A target that begins to drain later must not take this for its own handover.
+    const WorkerInfo* worker = overlay_.membership().FindReachable(target);
+    if (is_handed_over && worker != nullptr && worker->is_draining) {
+      assignment.handed_over_step = view.committed_step;
+    }
     assignment.needs_auditors = needs_auditors;
     for (const StateSource& source : assignment.states) {
       const Step step = source.info.step;
