@@ -3,6 +3,7 @@
 
 #include "cli/commands.h"
 #include "cli/model_options.h"
+#include "data/tokenizer_merge.h"
 #include "inference/export.h"
 
 namespace farpipe {
@@ -22,8 +23,10 @@ void WriteExport(const ExportOptions& options, const StoredModel& model) {
   ExportModel(step, tokenizer, is_bf16 ? ExportType::kBf16 : ExportType::kFp32,
               options.output_directory,
               options.model.ComputeDeniedOutputModes(options.output_directory));
+  const bool has_tokenizer = tokenizer && (!tokenizer->content.empty() ||
+                                           tokenizer->source_files.contains(kVocabularyFileName));
   fmt::print("exported step {} to {}{}\n", step.record.step, options.output_directory,
-             tokenizer ? "" : ", without a tokenizer: pass --tokenizer to include one");
+             has_tokenizer ? "" : ", without a tokenizer: pass --tokenizer to include one");
 }
 
 // A running job may delete its newest commit before the last stage is read.

@@ -22,7 +22,8 @@ struct GenerateOptions {
 
 void RunGenerate(const GenerateOptions& options, const StoredModel& stored) {
   std::optional<TokenizerFile> file = stored.SelectTokenizer(options.tokenizer_path);
-  if (!file) throw Error("the tokenizer of this run is not recorded; pass --tokenizer");
+  if (!file || file->content.empty())
+    throw Error("the tokenizer of this run is not recorded; pass --tokenizer");
   const std::optional<std::string> rules =
       FindExportRulesForPrompt(*file, GetTokenizerUse(stored.step.definition), options.prompt);
   // The settings may list added tokens that have no embedding.
@@ -32,13 +33,15 @@ void RunGenerate(const GenerateOptions& options, const StoredModel& stored) {
       rules ? LoadParsingTokenizer(*file, TruncateAddedTokens(*rules, vocab_size))
             : LoadTokenizer(*file);
   ThreadPool pool(options.thread_count);
-  LanguageModel model(CollectModelTensors(stored.step), pool);
-  GenerateText(model, *tokenizer, options.prompt, options.sampling, pool,
-               [](std::string_view text) {
-                 fmt::print("{}", text);
-                 std::fflush(stdout);
-               });
+  const std::string warning =
+      GenerateText(CollectModelTensors(stored.step), *tokenizer, options.prompt, options.sampling,
+                   pool, [](std::string_view text) {
+                     fmt::print("{}", text);
+                     std::fflush(stdout);
+                   });
   fmt::print("\n");
+  std::fflush(stdout);
+  if (!warning.empty()) fmt::print(stderr, "farpipe: warning: {}\n", warning);
 }
 
 }  // namespace

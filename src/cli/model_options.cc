@@ -7,6 +7,7 @@
 #include "client/run_locator.h"
 #include "data/added_token_lists.h"
 #include "data/added_tokens.h"
+#include "data/tokenizer_merge.h"
 #include "data/vocabulary.h"
 #include "inference/run_tokenizer.h"
 #include "model/fingerprint.h"
@@ -115,6 +116,7 @@ DataTokenizer StoredModel::IdentifyDataTokenizer() const {
 std::optional<TokenizerFile> StoredModel::SelectTokenizer(const std::string& given_path) const {
   if (given_path.empty() && !tokenizer_error.empty()) throw Error("{}", tokenizer_error);
   std::optional<TokenizerFile> recorded = tokenizer.file;
+  const FileContents checkpoint_files = TakeCheckpointFiles(recorded);
   // A fork may have added chats with the checkpoint's tokenizer.json to data of another file.
   if (recorded && recorded->ParsesSpecialTokens() &&
       recorded->source_files.contains(kTokenizerJsonFileName)) {
@@ -122,15 +124,25 @@ std::optional<TokenizerFile> StoredModel::SelectTokenizer(const std::string& giv
     if (recorded->content != source) recorded->content = MergeAddedTokens(source, *recorded);
   }
   if (recorded) RemoveUntrainedTokens(*recorded);
-  if (given_path.empty()) return recorded;
+  if (given_path.empty()) return recorded ? recorded : tokenizer.file;
   TokenizerFile given = ReadTokenizerFile(given_path);
   RestorePreparedContent(tokenizer.FindDigest(), given);
   if (tokenizer.DiffersFrom({.file = given})) {
     throw Error("{} is not the tokenizer of this run{}", given_path,
-                tokenizer.file ? ", which is " + tokenizer.file->name : "'s data");
+                recorded ? ", which is " + recorded->name : "'s data");
   }
-  if (tokenizer.file && (!tokenizer.file->source_files.empty() || given.source_files.empty())) {
+  // Only the user knows which of a checkpoint's two files encoded the tokens of another pipeline.
+  if (recorded && !recorded->document_tokens && !tokenizer.identity &&
+      recorded->IsJson() != given.IsJson()) {
+    recorded->name = given.name;
+    recorded->content = given.IsJson() ? MergeAddedTokens(given.content, *recorded) : given.content;
+  }
+  if (recorded && (HasTokenizerSources(recorded->source_files) || given.source_files.empty())) {
     return recorded;
+  }
+  if (const FileContents& files = recorded ? recorded->source_files : checkpoint_files;
+      !files.empty()) {
+    MergeCheckpointSettings(files, std::nullopt, given);
   }
   if (recorded && recorded->document_tokens) {
     given.document_tokens = recorded->document_tokens;

@@ -49,7 +49,7 @@ void RunPrepare(const PrepareArguments& arguments) {
                result.answer_token_count);
   }
   if (!result.skipped_paths.empty()) {
-    fmt::print("hidden, special or metadata files skipped: {}, such as {}\n",
+    fmt::print("repeated, hidden, special or metadata files skipped: {}, such as {}\n",
                result.skipped_paths.size(), result.skipped_paths.front());
   }
   if (result.empty_file_count > 0) fmt::print("empty text files: {}\n", result.empty_file_count);

@@ -7,11 +7,14 @@ target_link_libraries(farpipe_data PRIVATE nlohmann_json::nlohmann_json OpenSSL:
                                            ${ZLIB_LIBRARY} ${ZSTD_LIBRARY})
 target_include_directories(farpipe_data SYSTEM PRIVATE ${UTF8CPP_INCLUDE_DIRECTORY})
 
-# The program carries the Python client.
-set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS python_client.py chat_template.py)
+# The program carries the Python client, and an export's tokenizer class.
+set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS python_client.py chat_template.py
+                                                               tokenization.py)
 file(READ python_client.py PYTHON_CLIENT_SOURCE)
 file(READ chat_template.py CHAT_TEMPLATE_SOURCE)
 configure_file(python_client_source.h.in python_client_source.h @ONLY)
+file(READ tokenization.py TOKENIZATION_SOURCE)
+configure_file(tokenization_source.h.in tokenization_source.h @ONLY)
 target_include_directories(farpipe_data PRIVATE ${PROJECT_BINARY_DIR}/src)
 
 # See tokenizer_module.h.

@@ -12,27 +12,21 @@
 namespace farpipe {
 namespace {
 
-// Returns the checkpoint's tokenizer, preferably in the format that the data names.
+// Returns the checkpoint's tokenizer in the format that the data names, or else in the one that
+// transformers loads.
 std::optional<TokenizerFile> ReadCheckpointTokenizer(const std::filesystem::path& directory,
                                                      const FileContents& files,
                                                      std::optional<Digest> data_digest) {
-  std::optional<TokenizerFile> file;
-  for (const char* name : {kSentencePieceFileName, kTokenizerJsonFileName}) {
-    if (files.contains(name) && (!file || ComputeDigest(AsBytes(files.at(name))) == data_digest)) {
-      file = ReadStoredTokenizerFile(directory / name);
-    }
-  }
-  if (file && files.contains(kTokenizerJsonFileName) &&
-      file->ComputeContentDigest() != data_digest) {
-    TokenizerFile extended{.name = directory / kTokenizerJsonFileName,
-                           .content = files.at(kTokenizerJsonFileName),
-                           .source_files = files};
-    RestorePreparedContent(data_digest, extended);
-    if (extended.ComputeContentDigest() == data_digest) {
-      file = ReadStoredTokenizerFile(extended.name);
-      file->content = std::move(extended.content);
-    }
-  }
+  const bool has_json = files.contains(kTokenizerJsonFileName);
+  const bool uses_model =
+      files.contains(kSentencePieceFileName) &&
+      (!has_json || ComputeDigest(AsBytes(files.at(kSentencePieceFileName))) == data_digest);
+  if (!has_json && !uses_model) return std::nullopt;
+  TokenizerFile file = ReadStoredTokenizerFile(
+      directory / (uses_model ? kSentencePieceFileName : kTokenizerJsonFileName));
+  file.source_files = files;
+  RestorePreparedContent(data_digest, file);
+  if (!data_digest && file.IsJson()) file.content = MergeAddedTokens(file.content, file);
   return file;
 }
 
@@ -46,6 +40,27 @@ void CheckSameVocabulary(const DataTokenizer& data, const TokenizerFile& checkpo
         checkpoint.name);
   }
   CheckVocabulariesAgree(*data.file, checkpoint);
+}
+
+// A slow byte-level tokenizer has only vocab.json and merges.txt.
+void CheckSameSlowVocabulary(const DataTokenizer& data, const std::filesystem::path& directory,
+                             const FileContents& files) try {
+  if (!data.FindDigest() || !files.contains(kVocabularyFileName)) return;
+  TokenizerFile checkpoint{.name = directory / kTokenizerJsonFileName, .source_files = files};
+  checkpoint.content =
+      MergeAddedTokens(R"({"model":{"vocab":)" + files.at(kVocabularyFileName) + "}}", checkpoint);
+  CheckSameVocabulary(data, checkpoint);
+} catch (const Error& error) {
+  throw Error("{}. transformers' save_pretrained writes that tokenizer.json from {}", error.what(),
+              (directory / kVocabularyFileName).string());
+}
+
+// Tokens that `prepare` did not write are taken to come from the file that transformers loads.
+void PreferJsonSource(TokenizerFile& file) {
+  const auto source = file.source_files.find(kTokenizerJsonFileName);
+  if (file.IsJson() || file.document_tokens || source == file.source_files.end()) return;
+  file.name = std::filesystem::path(file.name).replace_filename(kTokenizerJsonFileName);
+  file.content = MergeAddedTokens(source->second, file);
 }
 
 DocumentTokens GetDocumentTokens(const TokenizerIdentity& identity) {
@@ -102,8 +117,11 @@ void MergeIdentity(const TokenizerIdentity& identity, const std::string& name,
   DocumentDelimiters common = merged.GetDelimiters();
   if (common.start_id != own.start_id) common.start_id = -1;
   if (common.end_id != own.end_id) common.end_id = -1;
+  // Chats have their own end token. Only document masks need a common one, and check for it.
+  const bool has_chats = GetDocumentTokens(identity).parses_special_tokens ||
+                         GetDocumentTokens(merged).parses_special_tokens;
   if (merged.end_of_document_id != identity.end_of_document_id && common.end_id < 0 &&
-      common.start_id < 0) {
+      common.start_id < 0 && !has_chats) {
     throw Error("{} ends documents with token {}, but the files before it use token {}", name,
                 identity.end_of_document_id, merged.end_of_document_id);
   }
@@ -116,7 +134,7 @@ void MergeIdentity(const TokenizerIdentity& identity, const std::string& name,
 
 std::optional<Digest> DataTokenizer::FindDigest() const {
   if (identity) return identity->digest;
-  if (file) return file->ComputeContentDigest();
+  if (file && !file->content.empty()) return file->ComputeContentDigest();
   return std::nullopt;
 }
 
@@ -174,6 +192,7 @@ DataTokenizer IdentifyTokenizer(const std::vector<Shard>& shards, int vocab_size
   for (auto file = files.rbegin(); tokenizer.file && file != files.rend(); ++file) {
     MergeCorpusSettings(*file, *tokenizer.file);
   }
+  if (tokenizer.file && !tokenizer.identity) PreferJsonSource(*tokenizer.file);
   return tokenizer;
 }
 
@@ -205,14 +224,17 @@ void AdoptCheckpointTokenizer(const std::filesystem::path& checkpoint_directory,
     checkpoint = ReadCheckpointTokenizer(local.path(), files, tokenizer.FindDigest());
     if (checkpoint) checkpoint->name = local.RestoreNames(checkpoint->name);
   });
-  if (checkpoint) CheckSameVocabulary(tokenizer, *checkpoint);
+  if (!checkpoint) {
+    CheckSameSlowVocabulary(tokenizer, checkpoint_directory, files);
+    AddCheckpointFiles(files, tokenizer.file);
+    return;
+  }
+  CheckSameVocabulary(tokenizer, *checkpoint);
   if (tokenizer.file) {
     MergeCheckpointSettings(files, checkpoint, *tokenizer.file);
-  } else if (checkpoint) {
-    TokenizerFile file = *checkpoint;
-    if (HasTokenizerSettings(files)) file.source_files = files;
-    if (tokenizer.identity) AdoptDocumentTokens(*tokenizer.identity, file);
-    tokenizer.file = std::move(file);
+  } else {
+    if (tokenizer.identity) AdoptDocumentTokens(*tokenizer.identity, *checkpoint);
+    tokenizer.file = std::move(checkpoint);
   }
 }
 

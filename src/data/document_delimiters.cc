@@ -17,7 +17,8 @@ DocumentDelimiters GetRequiredDelimiters(const TokenizerIdentity& identity) {
   if (delimiters.start_id >= 0 || delimiters.end_id >= 0) return delimiters;
   throw Error(
       "training.mask_documents needs a token that occurs only between documents, but the end token "
-      "{} occurs inside some; prepare all the data with an --end-token that no document contains, "
+      "{} occurs inside some or does not end all; prepare all the data with an --end-token that no "
+      "document contains, "
       "such as the base model's. If it separates texts and no chat template uses it, set "
       "training.end_of_document_token to it",
       identity.end_of_document_id);
@@ -34,6 +35,13 @@ bool IsTextSeparator(const TokenizerFile& file, int32_t id, bool is_confirmed) {
   return templates.find(token) == std::string::npos &&
          (templates.find("eos_token") == std::string::npos ||
           ReadSpecialToken(ParseTokenizerConfig(file), "eos_token") != token);
+}
+
+// False if the corpora have neither the same end token nor a common delimiter.
+bool SeparatesAllCorpora(const TokenizerIdentity& identity, const TokenizerFile& file) {
+  const DocumentDelimiters delimiters = identity.GetDelimiters();
+  return delimiters.start_id >= 0 || delimiters.end_id >= 0 ||
+         file.document_tokens.value_or(DocumentTokens()).other_end_ids.empty();
 }
 
 }  // namespace
@@ -62,7 +70,8 @@ void CheckDocumentDelimiters(const DocumentDelimiters& configured, const DataTok
                              bool is_end_confirmed) {
   if (!data.identity || data.identity->end_of_document_id < 0) return;
   if (configured.start_id < 0 && configured.end_id == data.identity->end_of_document_id &&
-      data.file && IsTextSeparator(*data.file, configured.end_id, is_end_confirmed)) {
+      data.file && SeparatesAllCorpora(*data.identity, *data.file) &&
+      IsTextSeparator(*data.file, configured.end_id, is_end_confirmed)) {
     return;
   }
   const DocumentDelimiters actual = GetRequiredDelimiters(*data.identity);

@@ -15,18 +15,23 @@ RecognizedFormat RecognizeFormat(std::string_view prefix) {
       {"PAR1\x15", {kParquet, "a Parquet file"}},
       {"PK\x03\x04", {kOther, "a zip archive, such as .npz or .pt"}},
       {"\xfd\x37zXZ", {kOther, "an xz file"}},
-      {"BZh91AY", {kOther, "a bzip2 file"}},
+      {"7z\xbc\xaf\x27\x1c", {kOther, "a 7z archive"}},
       {"\x04\x22\x4d\x18", {kOther, "an LZ4 file"}},
       {"ARROW1\0"sv, {kOther, "an Arrow file"}},
       {"\x89HDF", {kOther, "an HDF5 file"}},
       {"\x80\x04\x95", {kOther, "a Python pickle"}},
       {"\x80\x05\x95", {kOther, "a Python pickle"}},
-      {"version https://git-lfs.", {kOther, "a Git LFS pointer in place of the file's content"}},
+      {"version https://git-lfs.",
+       {kLfsPointer, "a Git LFS pointer in place of the file's content"}},
       {"LITPKDS", {kOther, "a LitGPT packed file"}},
       {"MMIDIDX\0"sv, {kOther, "a Megatron index"}},
   });
   for (const auto& [magic, format] : kFormats) {
     if (prefix.starts_with(magic)) return format;
+  }
+  // The fourth byte is the compression level.
+  if (prefix.starts_with("BZh") && prefix.size() > 4 && prefix.substr(4).starts_with("1AY&SY")) {
+    return {kOther, "a bzip2 file"};
   }
   return {};
 }

@@ -4,7 +4,7 @@
 
 namespace farpipe {
 
-enum class FileSignature { kNone, kGzip, kZstd, kParquet, kOther };
+enum class FileSignature { kNone, kGzip, kZstd, kParquet, kLfsPointer, kOther };
 
 struct RecognizedFormat {
   FileSignature signature = FileSignature::kNone;

@@ -1,6 +1,7 @@
 #include "data/input_files.h"
 
 #include <algorithm>
+#include <map>
 #include <regex>
 #include <set>
 
@@ -81,6 +82,23 @@ std::vector<std::string> ListDirectory(const fs::path& directory, const fs::path
   return paths;
 }
 
+// Keeps one name of each file that links make reachable under several, preferably its own.
+void RemoveAliases(std::vector<InputFile>& files, std::vector<std::string>& skipped_paths) {
+  std::map<fs::path, fs::path> kept_paths;  // by canonical path
+  for (const InputFile& file : files) {
+    if (IsPipe(file)) continue;
+    fs::path& kept = kept_paths[fs::canonical(file.path)];
+    if (kept.empty() || (fs::is_symlink(kept) && !fs::is_symlink(file.path))) kept = file.path;
+  }
+  const auto is_alias = [&](const InputFile& file) {
+    return !IsPipe(file) && kept_paths.at(fs::canonical(file.path)) != file.path;
+  };
+  for (const InputFile& file : files) {
+    if (is_alias(file)) skipped_paths.push_back(file.name);
+  }
+  std::erase_if(files, is_alias);
+}
+
 }  // namespace
 
 InputListing ListInputFiles(const std::vector<fs::path>& paths, const fs::path& output_directory) {
@@ -101,6 +119,7 @@ InputListing ListInputFiles(const std::vector<fs::path>& paths, const fs::path& 
     }
   }
   CheckNoTransactionLog(files);
+  RemoveAliases(files, skipped_paths);
   std::ranges::sort(skipped_paths);
   return {std::move(files), std::move(skipped_paths)};
 }

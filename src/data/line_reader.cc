@@ -12,7 +12,6 @@ namespace {
 
 constexpr size_t kBlockBytes = 1 << 16;
 constexpr size_t kMaxCharacterBytes = 4;
-constexpr std::string_view kByteOrderMark = "\xef\xbb\xbf";
 
 class CountingStream : public InputStream {
  public:
@@ -32,13 +31,13 @@ class CountingStream : public InputStream {
 
 // The amount of text that such a file has lost is unknown, so it cannot count as a bad line.
 void CheckContentMatchesName(const std::string& name, std::string_view prefix) {
-  static const std::regex kBinaryExtensionPattern(R"(\.(gz|gzip|zstd?|parquet|parq|pq))",
-                                                  std::regex::icase);
+  static const std::regex kBinaryExtensionPattern(
+      R"(\.(gz|gzip|zstd?|xz|lzma|bz2|lz4|zip|7z|parquet|parq|pq))", std::regex::icase);
   const std::string extension = std::filesystem::path(name).extension();
   const RecognizedFormat format = RecognizeFormat(prefix);
-  const bool is_readable =
-      format.signature != FileSignature::kNone && format.signature != FileSignature::kOther;
-  if (is_readable || !std::regex_match(extension, kBinaryExtensionPattern)) return;
+  const bool is_binary_format =
+      format.signature != FileSignature::kNone && format.signature != FileSignature::kLfsPointer;
+  if (is_binary_format || !std::regex_match(extension, kBinaryExtensionPattern)) return;
   std::string_view description = format.description;
   if (description.empty()) description = prefix.empty() ? "empty" : "damaged or misnamed";
   throw Error("{} does not start like a {} file: it is {}", name, extension, description);

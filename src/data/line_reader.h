@@ -10,6 +10,8 @@
 
 namespace farpipe {
 
+inline constexpr std::string_view kByteOrderMark = "\xef\xbb\xbf";
+
 // Reads the lines of an input, after decompression and without a byte order mark. Returned views
 // are valid until the next call.
 class LineReader {

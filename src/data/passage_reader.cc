@@ -92,8 +92,11 @@ void PassageReader::ReadFile(const InputFile& file) {
   if (format.signature == FileSignature::kParquet) {
     ReadParquet(file, start_bytes);
   } else if (format.signature != FileSignature::kNone) {
-    RejectLine(fmt::format("{} is {}; convert it to text, JSON Lines or Parquet", file.name,
-                           format.description));
+    const std::string message = fmt::format("{} is {}; convert it to text, JSON Lines or Parquet",
+                                            file.name, format.description);
+    // The other formats hold an unknown amount of text, which cannot count as one line.
+    if (format.signature != FileSignature::kLfsPointer) throw Error("{}", message);
+    RejectLine(message);
   } else if (prefix.empty() && is_json) {
     RejectLine(fmt::format("{} is empty; restore or remove it", file.name));
   } else if (prefix.empty()) {
@@ -115,6 +118,7 @@ void PassageReader::RejectLine(const std::string& message) const {
 }
 
 void PassageReader::AddDocument(std::string_view text) {
+  if (text.starts_with(kByteOrderMark)) text.remove_prefix(kByteOrderMark.size());
   splitter_.AppendText(text);
   splitter_.EndDocument();
 }

@@ -29,6 +29,7 @@ constexpr size_t kMaxSampleBytes = 16 << 20;
 constexpr size_t kMaxSampleTextBytes = 32 << 10;
 constexpr size_t kBatchBytesPerThread = 1 << 20;
 constexpr size_t kTaskBytes = 16 << 10;
+constexpr std::string_view kWhitespace = " \t\n";
 
 // Keeps every stride-th text, and doubles the stride whenever the texts exceed kMaxSampleBytes.
 class TextSampler {
@@ -148,29 +149,48 @@ class CorpusEncoder {
     const bool is_chat = !passage.answer_ranges.empty();
     const bool has_start = is_chat || (may_have_tokens && tokens.front() == start_id);
     const int32_t flag = is_chat ? kPromptFlag : 0;
+    if (passage.starts_document) has_end_token_ = false;
+    int32_t end_flag = flag;
+    // ChatML puts a line feed after the end token.
+    if (const size_t last = passage.text.find_last_not_of(kWhitespace);
+        may_have_tokens && last != std::string::npos) {
+      const bool has_end_text =
+          std::string_view{passage.text}.substr(0, last + 1).ends_with(end_token_);
+      has_end_token_ = (tokens.back() & ~kPromptFlag) == end_id ||
+                       (has_end_text && EndsWithTokenAndWhitespace(tokens, end_id));
+      // The library encodes a normalized token after a word as text. It still ends the answer.
+      if (has_end_text) end_flag = tokens.back() & kPromptFlag;
+    }
+    if (passage.starts_document && start_id >= 0 && !has_start)
+      writer_.AppendTokens({&start_id, 1});
+    if (passage.ends_document && end_id >= 0 && !has_end_token_)
+      tokens.push_back(end_id | end_flag);
+    if (passage.ends_document && result_.separator_id >= 0)
+      tokens.push_back(result_.separator_id | flag);
     if (is_chat) {
       result_.answer_token_count +=
           std::ranges::count_if(tokens, [](int32_t token) { return token < kPromptFlag; });
     }
-    if (passage.starts_document) has_end_token_ = false;
-    // ChatML puts a line feed after the end token.
-    if (const size_t last = passage.text.find_last_not_of(" \t\n");
-        may_have_tokens && last != std::string::npos) {
-      has_end_token_ = (tokens.back() & ~kPromptFlag) == end_id ||
-                       std::string_view{passage.text}.substr(0, last + 1).ends_with(end_token_);
-    }
-    if (passage.starts_document && start_id >= 0 && !has_start)
-      writer_.AppendTokens({&start_id, 1});
-    if (passage.ends_document && end_id >= 0 && !has_end_token_) tokens.push_back(end_id | flag);
-    if (passage.ends_document && result_.separator_id >= 0)
-      tokens.push_back(result_.separator_id | flag);
     writer_.AppendTokens(tokens);
+  }
+
+  bool EndsWithTokenAndWhitespace(const std::vector<int32_t>& tokens, int32_t id) {
+    const auto last = std::find_if(tokens.rbegin(), tokens.rend(),
+                                   [id](int32_t token) { return (token & ~kPromptFlag) == id; });
+    if (last == tokens.rend()) return false;
+    std::vector<int32_t> suffix(last.base(), tokens.end());
+    for (int32_t& token : suffix) token &= ~kPromptFlag;
+    if (suffix == whitespace_suffix_) return true;
+    if (tokenizer_.Decode(suffix).find_first_not_of(kWhitespace) != std::string::npos) return false;
+    whitespace_suffix_ = std::move(suffix);
+    return true;
   }
 
   const Tokenizer& tokenizer_;
   const bool parses_special_tokens_;
-  std::string end_token_;       // empty unless --parse-special-tokens could apply to it
-  bool has_end_token_ = false;  // whether the current document ends with it so far
+  std::string end_token_;                   // empty unless --parse-special-tokens could apply to it
+  bool has_end_token_ = false;              // whether the current document ends with it so far
+  std::vector<int32_t> whitespace_suffix_;  // the last one, which most documents repeat
   PrepareResult result_;
   ThreadPool pool_;
   CorpusWriter writer_;

@@ -103,7 +103,10 @@ class Client:
         import pyarrow.parquet
         file = pyarrow.parquet.ParquetFile(open(path, "rb"), buffer_size=1 << 20, pre_buffer=False,
                                            page_checksum_verification=True)
-        if file.metadata.num_rows == 0:  # An empty partition may lack the column or its type.
+        # Some writers leave the footer's own count wrong, and readers go by the row groups.
+        row_count = sum(file.metadata.row_group(index).num_rows
+                        for index in range(file.num_row_groups))
+        if row_count == 0:  # An empty partition may lack the column or its type.
             return [b"0"]
         schema, name = file.schema_arrow, column_name.decode()
         if name not in schema.names:
@@ -113,7 +116,7 @@ class Client:
             names = [name, "tools", "documents", "chat_template_kwargs"]
             self.batches = file.iter_batches(
                 ROWS_PER_REPLY, columns=[name for name in names if name in schema.names])
-            return [b"%d" % file.metadata.num_rows]
+            return [b"%d" % row_count]
         column_type = schema.field(name).type
         if pyarrow.types.is_dictionary(column_type):
             column_type = column_type.value_type
@@ -121,7 +124,7 @@ class Client:
         if type_name not in ("string", "binary"):
             raise ValueError(f"the column \"{name}\" has type {column_type}, expected string")
         self.batches = file.iter_batches(ROWS_PER_REPLY, columns=[name])
-        return [b"%d" % file.metadata.num_rows]
+        return [b"%d" % row_count]
 
     def read_rows(self) -> list[bytes]:
         texts = next(self.batches).column(0).cast("large_binary").to_pylist()

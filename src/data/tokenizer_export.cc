@@ -15,6 +15,7 @@
 #include "data/added_tokens.h"
 #include "data/document_tokens.h"
 #include "data/sentencepiece_model.h"
+#include "data/tokenization_source.h"
 #include "data/tokenizer_merge.h"
 #include "data/vocabulary.h"
 
@@ -226,6 +227,15 @@ bool HasQwenRules(const Json& rules) {
          has_value("/pre_tokenizer/pretokenizers/1/add_prefix_space", false);
 }
 
+Json ReadModelTokenIds(const TokenizerFile& file) {
+  Json token_ids = Json::object();
+  const Json model_config = ParseSourceFile(file, kModelConfigFileName);
+  for (const auto& entry : model_config.items()) {
+    if (entry.key().ends_with("_token_id")) token_ids[entry.key()] = entry.value();
+  }
+  return token_ids;
+}
+
 // Edits a tokenizer's source files, or creates them, to match the run's documents.
 class TokenizerExporter {
  public:
@@ -269,10 +279,7 @@ class TokenizerExporter {
 
     Json token_ids = Json::object();
     if (options_.use.continues_checkpoint) {
-      const Json model_config = ParseSourceFile(file_, kModelConfigFileName);
-      for (const auto& entry : model_config.items()) {
-        if (entry.key().ends_with("_token_id")) token_ids[entry.key()] = entry.value();
-      }
+      token_ids = ReadModelTokenIds(file_);
     } else {
       files_.erase(kGenerationConfigFileName);
     }
@@ -416,13 +423,19 @@ class TokenizerExporter {
   // A model's own class replaces the rules of tokenizer.json, which training used, by its own.
   void SetTokenizerClass() {
     const std::string source_class = ReadSpecialToken(config_, "tokenizer_class");
+    // transformers 5 saves this list under a key where release 4 expects a table.
+    if (const Json tokens = config_.value("extra_special_tokens", Json()); tokens.is_array()) {
+      config_["additional_special_tokens"] = tokens;
+      config_.erase("extra_special_tokens");
+    }
     if (source_class.starts_with("Qwen2") && !config_.contains("auto_map") && HasQwenRules(rules_))
       return;
     const std::string class_name =
         needs_sentencepiece_ ? "SentencePieceBackend" : "PreTrainedTokenizerFast";
+    config_["tokenizer_class"] = class_name;
+    // The second is the name of PreTrainedTokenizerFast that only transformers 5 has.
     if (source_class != class_name &&
         (needs_sentencepiece_ || source_class != "TokenizersBackend")) {
-      config_["tokenizer_class"] = class_name;
       config_.emplace("model_input_names", Json::array({"input_ids", "attention_mask"}));
       config_.emplace("clean_up_tokenization_spaces", false);
       if (source_class.starts_with("Llama")) config_.emplace("padding_side", "left");
@@ -430,15 +443,21 @@ class TokenizerExporter {
     }
     config_.erase("auto_map");
     std::erase_if(files_, [](const auto& entry) { return entry.first.ends_with(".py"); });
+    if (needs_sentencepiece_) {
+      config_["auto_map"]["AutoTokenizer"] =
+          Json::array({"tokenization.FarpipeTokenizer", nullptr});
+      files_["tokenization.py"] = kTokenizationSource;
+      return;
+    }
     if (options_.model_type != "qwen2" || HasQwenRules(rules_)) return;
     // For this model type, AutoTokenizer takes Qwen's class unless the configuration has an
     // auto_map. The module that it names is run only with trust_remote_code. It needs a class of
     // its own, because save_pretrained copies the file that defines the class.
     config_["auto_map"]["AutoTokenizer"] =
         Json::array({nullptr, "tokenization.FarpipeTokenizerFast"});
-    files_["tokenization.py"] = fmt::format(
-        "from transformers import {0}\n\n\nclass FarpipeTokenizerFast({0}):\n    pass\n",
-        class_name);
+    files_["tokenization.py"] =
+        "from transformers import PreTrainedTokenizerFast\n\n\n"
+        "class FarpipeTokenizerFast(PreTrainedTokenizerFast):\n    pass\n";
   }
 
   // Adds the start token and `stop_ids` to a checkpoint's settings. A changed list starts with the
@@ -476,7 +495,10 @@ class TokenizerExporter {
 
 ExportedTokenizer ExportTokenizer(const TokenizerFile& file,
                                   const TokenizerExportOptions& options) try {
-  return TokenizerExporter(file, options).CreateFiles();
+  if (!file.content.empty()) return TokenizerExporter(file, options).CreateFiles();
+  FileContents files = file.source_files;
+  files.erase(kModelConfigFileName);
+  return {std::move(files), ReadModelTokenIds(file)};
 } catch (const Json::exception& error) {
   throw Error("the settings beside {} are malformed: {:.200}", file.name, error.what());
 }

@@ -21,7 +21,8 @@ struct ExportedTokenizer {
 };
 
 // Returns the files from which transformers' AutoTokenizer gives a document the IDs that it had in
-// training. Source files change only as far as that needs. Throws Error.
+// training. Source files change only as far as that needs. A `file` without content gives its
+// source files unchanged. Throws Error.
 ExportedTokenizer ExportTokenizer(const TokenizerFile& file, const TokenizerExportOptions& options);
 
 // Returns the export's tokenizer.json, with the added tokens of its settings, if the export finds a

@@ -1,6 +1,9 @@
 #include "data/tokenizer_merge.h"
 
+#include <algorithm>
+#include <functional>
 #include <nlohmann/json.hpp>
+#include <utility>
 
 #include "base/error.h"
 #include "data/added_tokens.h"
@@ -16,6 +19,10 @@ constexpr const char* kTemplateKey = "chat_template";
 
 bool IsTemplateFile(const std::string& name) {
   return name.ends_with(".jinja") || name == "chat_template.json";
+}
+
+bool IsModelSettingsFile(const FileContents::value_type& file) {
+  return file.first == kModelConfigFileName || file.first == kGenerationConfigFileName;
 }
 
 // Returns `files` with the model's settings of `base`, and with its chat template if they lack one.
@@ -42,15 +49,22 @@ FileContents OverlaySettings(FileContents files, const FileContents& base) {
 
 // Returns the source files for a run whose vocabulary and chat template are those of `data`.
 FileContents SelectDataSettings(const TokenizerFile& data, FileContents base) {
-  if (!data.source_files.empty()) {
+  if (HasTokenizerSources(data.source_files)) {
     return base.empty() ? data.source_files : OverlaySettings(data.source_files, base);
   }
-  if (!HasTokenizerSettings(base)) return {};
+  if (!HasTokenizerSettings(base)) {
+    std::erase_if(base, std::not_fn(IsModelSettingsFile));
+    return base.empty() ? data.source_files : base;
+  }
   if (data.IsJson()) base[kTokenizerJsonFileName] = data.content;
   return base;
 }
 
 }  // namespace
+
+bool HasTokenizerSources(const FileContents& files) {
+  return !std::ranges::all_of(files, IsModelSettingsFile);
+}
 
 std::string ReadChatTemplates(const TokenizerFile& file) try {
   std::string templates;
@@ -120,7 +134,7 @@ void CheckVocabulariesAgree(const TokenizerFile& data, const TokenizerFile& chec
 
 void MergeCorpusSettings(const TokenizerFile& corpus, TokenizerFile& run) {
   const bool adds_template = ReadChatTemplates(run).empty() && !ReadChatTemplates(corpus).empty();
-  if (corpus.ParsesSpecialTokens() || run.source_files.empty()) {
+  if (corpus.ParsesSpecialTokens() || !HasTokenizerSources(run.source_files)) {
     run.source_files = SelectDataSettings(corpus, run.source_files);
   } else if (adds_template) {
     run.source_files =
@@ -159,6 +173,19 @@ void MergeCheckpointSettings(const FileContents& files,
   }
   data.source_files = prefers_data ? SelectDataSettings(data, files) : files;
   if (!data.source_files.empty()) data.source_files = OverlaySettings(data.source_files, files);
+}
+
+void AddCheckpointFiles(const FileContents& files, std::optional<TokenizerFile>& file) {
+  if (file) {
+    MergeCheckpointSettings(files, std::nullopt, *file);
+  } else if (!files.empty()) {
+    file = {.source_files = files};
+  }
+}
+
+FileContents TakeCheckpointFiles(std::optional<TokenizerFile>& file) {
+  if (!file || !file->content.empty()) return {};
+  return std::exchange(file, std::nullopt)->source_files;
 }
 
 }  // namespace farpipe

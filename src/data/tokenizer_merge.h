@@ -6,6 +6,11 @@
 
 namespace farpipe {
 
+inline constexpr const char* kVocabularyFileName = "vocab.json";
+
+// Whether `files` has more than the settings of a model.
+bool HasTokenizerSources(const FileContents& files);
+
 // Returns the concatenated chat templates of `file`, which are empty if it has none.
 std::string ReadChatTemplates(const TokenizerFile& file);
 
@@ -24,5 +29,11 @@ void MergeCorpusSettings(const TokenizerFile& corpus, TokenizerFile& run);
 // Adds the source files of a checkpoint, whose tokenizer may be unknown, to those of `data`.
 void MergeCheckpointSettings(const FileContents& files,
                              const std::optional<TokenizerFile>& checkpoint, TokenizerFile& data);
+
+// Adds the source files of a checkpoint that has no tokenizer.json or tokenizer.model to `file`. If
+// the tokenizer is unknown, `file` becomes one without content, which only carries them.
+void AddCheckpointFiles(const FileContents& files, std::optional<TokenizerFile>& file);
+// Resets `file` if it has no content, and returns the source files that it carried.
+FileContents TakeCheckpointFiles(std::optional<TokenizerFile>& file);
 
 }  // namespace farpipe

@@ -38,6 +38,7 @@ int ComputeRank(const DataTokenizer& tokenizer, Coverage coverage) {
   if (coverage == Coverage::kPartial) rank |= kPartialBit;
   if (coverage >= Coverage::kUnverified) rank |= kWholeBit;
   if (!tokenizer.file) return rank;
+  if (tokenizer.file->content.empty()) return rank | kSettingsBit;
   if (HasTokenizerSettings(tokenizer.file->source_files)) rank |= kSettingsBit;
   if (!ReadChatTemplates(*tokenizer.file).empty()) rank |= kTemplateBit;
   return rank | kFileBit;
@@ -51,7 +52,7 @@ Coverage GetCoverage(int rank) {
 
 // The result does not depend on where the files are.
 std::string EncodeTokenizer(DataTokenizer tokenizer) {
-  if (auto& file = tokenizer.file) {
+  if (auto& file = tokenizer.file; file && !file->content.empty()) {
     file->name = file->IsJson() ? kTokenizerJsonFileName : kSentencePieceFileName;
     tokenizer.identity.reset();
   }
@@ -68,6 +69,7 @@ RunTokenizer DecodeTokenizer(const InputRecord& record, const InputReference& re
   RunTokenizer run{.coverage = GetCoverage(reference.rank), .reference = reference};
   if (const auto object = record.objects.find(reference.digest); object != record.objects.end()) {
     run.tokenizer = Deserialize<DataTokenizer>(AsBytes(object->second), "recorded tokenizer");
+    run.checkpoint_files = TakeCheckpointFiles(run.tokenizer.file);
     run.is_intact = true;
   }
   return run;
@@ -145,7 +147,7 @@ DataTokenizer MergeDataSettings(const RunTokenizer& base, const DataTokenizer& d
   return merged;
 }
 
-void AddRunTokenizer(const DataTokenizer& data, bool lacks_chat_settings, const RunLineage& lineage,
+void AddRunTokenizer(DataTokenizer data, bool lacks_chat_settings, const RunLineage& lineage,
                      InputRecord& record) {
   const auto is_whole = [](const RunTokenizer& run) {
     return run.is_intact && run.coverage >= Coverage::kUnverified;
@@ -158,7 +160,9 @@ void AddRunTokenizer(const DataTokenizer& data, bool lacks_chat_settings, const 
   } else if (is_fork) {
     base = FindRunTokenizer(record, lineage.parent_key);
   }
-  const DataTokenizer merged = MergeDataSettings(base, data);
+  FileContents checkpoint_files = TakeCheckpointFiles(data.file);
+  if (!base.checkpoint_files.empty()) checkpoint_files = base.checkpoint_files;
+  DataTokenizer merged = MergeDataSettings(base, data);
   const bool has_earlier_chats = base.tokenizer.file && base.tokenizer.file->ParsesSpecialTokens();
   const bool may_lack_template = lacks_chat_settings && !has_earlier_chats &&
                                  (!merged.file || ReadChatTemplates(*merged.file).empty());
@@ -166,6 +170,9 @@ void AddRunTokenizer(const DataTokenizer& data, bool lacks_chat_settings, const 
       !may_lack_template && (is_whole(base) || (!is_fork && !lineage.lacks_checkpoint))
           ? Coverage::kComplete
           : Coverage::kPartial;
+  if (!checkpoint_files.empty() && !base.tokenizer.file) {
+    AddCheckpointFiles(checkpoint_files, merged.file);
+  }
   if (!own.reference || ComputeRank(merged, coverage) > own.reference->rank) {
     AddTokenizer(merged, lineage.key, coverage, record);
   }
@@ -213,10 +220,9 @@ RunTokenizer FindRunTokenizer(const InputRecord& record, Digest run_key) {
 }
 
 RunTokenizer FindAnyTokenizer(const InputRecord& record) {
-  const std::string empty_object = EncodeTokenizer({});
   return FindBestTokenizer(record, [&](const InputReference& reference) {
-    const auto object = record.objects.find(reference.digest);
-    return object != record.objects.end() && object->second != empty_object;
+    if ((reference.rank & kFileBit) != 0) return record.objects.contains(reference.digest);
+    return DecodeTokenizer(record, reference).tokenizer.identity.has_value();
   });
 }
 
@@ -308,7 +314,7 @@ void ResolveRunTokenizer(const fs::path& run_directory, const fs::path& checkpoi
 }
 
 void CheckRunAddedTokens(const fs::path& run_directory, const DataTokenizer& tokenizer) {
-  if (!tokenizer.file) return;
+  if (!tokenizer.file || tokenizer.file->content.empty()) return;
   CheckAddedTokensAreKnown(*tokenizer.file, *tokenizer.file);
   if (const DataTokenizer recorded = ReadRecordedTokenizer(run_directory); recorded.file) {
     CheckAddedTokensAreKnown(*tokenizer.file, *recorded.file);

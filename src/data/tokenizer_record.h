@@ -22,6 +22,7 @@ struct RunTokenizer {
   TokenizerCoverage coverage = TokenizerCoverage::kStale;
   std::optional<InputReference> reference;  // Absent if the record names no tokenizer for the run.
   bool is_intact = false;                   // The record has the object of `reference`.
+  FileContents checkpoint_files;  // Of the initial weights, if `tokenizer` has no file for them.
 };
 
 // Returns the tokenizers of an output directory or a state directory, of any release. The plain

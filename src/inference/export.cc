@@ -1,17 +1,20 @@
 #include "inference/export.h"
 
 #include <fcntl.h>
+#include <sys/file.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
 #include <nlohmann/json.hpp>
 #include <numeric>
+#include <random>
 #include <regex>
 
 #include "base/cgroup.h"
 #include "base/permissions.h"
 #include "base/text_file.h"
 #include "config/method_description.h"
+#include "data/read_only_file.h"
 #include "data/tokenizer_export.h"
 #include "inference/model_tensors.h"
 #include "inference/modeling_source.h"
@@ -42,17 +45,6 @@ Json DescribeBoundaries(const ModelSettings& settings, const CompressionLayout& 
                           {"uses_anchors", boundary.uses_anchors}});
   }
   return boundaries;
-}
-
-int64_t GetMaxPositionCount(const RunDefinition& definition) {
-  const RopeScaling& scaling = definition.model.rope_scaling;
-  int64_t count = definition.model.max_position_embeddings;
-  if (count == 0 && scaling.factor > 1)
-    count = static_cast<int64_t>(scaling.factor * scaling.original_length);
-  // The export has no window, so it computes the model's function only within one.
-  const int window = definition.model.sliding_window;
-  if (window > 0 && (count == 0 || count > window)) count = window;
-  return std::max<int64_t>(count, definition.training.sequence_length);
 }
 
 Json CreateModelConfig(const CommittedStep& step, ExportType type) {
@@ -93,6 +85,11 @@ std::string CreateModelingSource(const ModelSettings& settings) {
                             base_class.substr(0, base_class.find("ForCausalLM")));
 }
 
+// transformers resumes and offloads tensors by the names of their modules.
+std::string GetExportedName(const std::string& name) {
+  return IsSubspaceTensor(name) ? "model.subspaces." + name : name;
+}
+
 // Holds one stage's state at a time. Returns the codec states.
 TensorMap WriteWeights(const CommittedStep& step, ExportType type,
                        const std::filesystem::path& path) try {
@@ -102,7 +99,7 @@ TensorMap WriteWeights(const CommittedStep& step, ExportType type,
   for (Stage stage; stage < end_stage; ++stage) {
     for (const auto& [name, tensor] : ListStageWeights(step, stage)) {
       entries.push_back(
-          {name, is_bf16 ? "BF16" : "F32", tensor.shape,
+          {GetExportedName(name), is_bf16 ? "BF16" : "F32", tensor.shape,
            std::accumulate(tensor.shape.begin(), tensor.shape.end(),
                            is_bf16 ? sizeof(Bf16) : sizeof(float), std::multiplies())});
     }
@@ -117,7 +114,8 @@ TensorMap WriteWeights(const CommittedStep& step, ExportType type,
                              tensor.bytes.size() / sizeof(float));
       std::vector<Bf16> rounded(is_bf16 ? values.size() : 0);
       if (is_bf16) RoundToBf16(values, rounded);
-      writer.AppendTensor(name, is_bf16 ? AsBytes(std::span(rounded)) : tensor.bytes.span());
+      writer.AppendTensor(GetExportedName(name),
+                          is_bf16 ? AsBytes(std::span(rounded)) : tensor.bytes.span());
     }
     codec_states.merge(part.codec_states);
   }
@@ -161,6 +159,34 @@ std::vector<std::string> ListUserFiles(const std::filesystem::path& directory) {
   return names;
 }
 
+// Process IDs repeat in containers, so the name has a random part.
+std::filesystem::path CreateTemporaryPath(const std::filesystem::path& prefix) {
+  std::random_device device;
+  return fmt::format("{}.{:08x}{:08x}.tmp", prefix.string(), device(), device());
+}
+
+// A running export holds the lock of its temporary directory.
+bool TryLockDirectory(const ReadOnlyFile& directory) {
+  return flock(directory.descriptor(), LOCK_EX | LOCK_NB) == 0;
+}
+
+// Removes the directories of CreateTemporaryPath that killed exports have left.
+void RemoveAbandonedDirectories(const std::filesystem::path& prefix) {
+  static const std::regex kNamePattern(R"((.*)\.[0-9a-f]{16}\.tmp(\.renamed)?)");
+  std::error_code ignored;
+  for (const std::filesystem::path& path :
+       std::filesystem::directory_iterator(prefix.parent_path(), ignored)) {
+    const std::string name = path.filename();
+    std::smatch match;
+    if (!std::regex_match(name, match, kNamePattern) || match[1] != prefix.filename().native() ||
+        access(path.c_str(), R_OK | W_OK) != 0) {
+      continue;
+    }
+    const ReadOnlyFile directory(path);
+    if (TryLockDirectory(directory)) std::filesystem::remove_all(path, ignored);
+  }
+}
+
 // Mounts of object storage cannot rename. `temporary_path` must not exist.
 bool SupportsRename(const std::filesystem::path& temporary_path) {
   const std::filesystem::path renamed_path = temporary_path.string() + ".renamed";
@@ -200,13 +226,16 @@ void ExportModel(const CommittedStep& step, const std::optional<TokenizerFile>& 
   const std::filesystem::path target =
       std::filesystem::weakly_canonical(std::filesystem::absolute(output_directory) / "file")
           .parent_path();
+  const std::filesystem::path inner_prefix = target / "export";
+  RemoveAbandonedDirectories(target);
+  RemoveAbandonedDirectories(inner_prefix);
   if (std::filesystem::exists(target) &&
       !(std::filesystem::is_directory(target) && ListUserFiles(target).empty())) {
     throw Error("{} exists and is not an empty directory", output_directory.string());
   }
   const bool keeps_directory = MustKeepDirectory(target);
   const std::filesystem::path temporary =
-      fmt::format("{}{}.{}.tmp", target.string(), keeps_directory ? "/export" : "", getpid());
+      CreateTemporaryPath(keeps_directory ? inner_prefix : target);
   std::filesystem::create_directories(target.parent_path());
   // The export takes the place of an existing empty directory.
   denied_modes |= ComputeDeniedModes(target, target);
@@ -214,6 +243,8 @@ void ExportModel(const CommittedStep& step, const std::optional<TokenizerFile>& 
   const std::filesystem::path directory = SupportsRename(temporary) ? temporary : target;
   const bool is_new_directory = std::filesystem::create_directory(directory);
   try {
+    const ReadOnlyFile lock(directory);
+    TryLockDirectory(lock);  // On a file system without locks, no export removes the directory.
     RestrictNewDirectory(directory, denied_modes);
     WriteFiles(step, tokenizer, type, directory);
     if (directory == temporary && keeps_directory) {

@@ -15,10 +15,25 @@
 namespace farpipe {
 namespace {
 
-int32_t SampleToken(std::span<const float> logits, const SamplingOptions& options,
-                    size_t position) {
-  std::vector<int32_t> candidates(logits.size());
+// Returns the tokenizer's IDs, and the end tokens that only its settings add.
+std::vector<int32_t> ListCandidates(const Tokenizer& tokenizer, const std::set<int32_t>& stop_ids,
+                                    int vocab_size) {
+  std::vector<int32_t> candidates(tokenizer.GetVocabSize());
   std::iota(candidates.begin(), candidates.end(), 0);
+  std::ranges::copy_if(stop_ids, std::back_inserter(candidates), [&](int32_t id) {
+    return id >= tokenizer.GetVocabSize() && id < vocab_size;
+  });
+  return candidates;
+}
+
+// A prompt is never cut, as in transformers, even if it exceeds the model's positions.
+size_t ComputeContextSize(size_t prompt_size, size_t max_token_count, size_t position_count) {
+  const size_t limit = prompt_size > position_count ? prompt_size + position_count : position_count;
+  return std::min(limit, prompt_size + max_token_count);
+}
+
+int32_t SampleToken(std::span<const float> logits, std::vector<int32_t> candidates,
+                    const SamplingOptions& options, size_t position) {
   const auto is_more_likely = [&](int32_t left, int32_t right) {
     return std::pair(-logits[left], left) < std::pair(-logits[right], right);
   };
@@ -46,11 +61,14 @@ int32_t SampleToken(std::span<const float> logits, const SamplingOptions& option
 
 }  // namespace
 
-LanguageModel::LanguageModel(ModelTensors tensors, ThreadPool& pool)
-    : tensors_(std::move(tensors)), caches_(tensors_.definition.GetStageCount()) {
+LanguageModel::LanguageModel(ModelTensors tensors, size_t max_context_size, ThreadPool& pool)
+    : tensors_(std::move(tensors)),
+      max_context_size_(max_context_size),
+      caches_(tensors_.definition.GetStageCount()) {
   for (Stage stage; stage.value() < tensors_.definition.GetStageCount(); ++stage) {
     StageShape shape = tensors_.definition.GetStageShape(stage);
     shape.is_forward_only = true;
+    shape.sequence_length = max_context_size;
     std::vector<std::span<const float>> parameters;
     for (const TensorSpec& spec : ListTensors(shape)) {
       parameters.emplace_back(GetMatrix(spec.name).data, spec.row_count * spec.column_count);
@@ -108,9 +126,7 @@ void LanguageModel::CrossBoundary(Stage boundary, std::span<const uint32_t> toke
 std::vector<float> LanguageModel::ComputeNextLogits(std::span<const int32_t> tokens,
                                                     ThreadPool& pool) {
   FARPIPE_CHECK(tokens.size() > context_end_);
-  const bool is_prompt = context_end_ == 0;
   const RunDefinition& definition = tensors_.definition;
-  const size_t max_length = definition.training.sequence_length;
   if (definition.training.mask_documents) {
     // As in training, the last token does not see the documents that ended before it.
     for (size_t index = std::max<size_t>(context_end_, 1); index < tokens.size(); ++index) {
@@ -120,9 +136,8 @@ std::vector<float> LanguageModel::ComputeNextLogits(std::span<const int32_t> tok
       }
     }
   }
-  if (tokens.size() - context_begin_ > max_length) {
-    const size_t kept_count = is_prompt ? max_length : DivideRoundingUp(max_length, size_t{2});
-    context_begin_ = context_end_ = tokens.size() - kept_count;
+  if (tokens.size() - context_begin_ > max_context_size_) {
+    context_begin_ = context_end_ = tokens.size() - DivideRoundingUp(max_context_size_, size_t{2});
   }
   const size_t first_token = context_end_ - context_begin_;
   const std::vector<uint32_t> inputs(tokens.begin() + static_cast<ptrdiff_t>(context_end_),
@@ -140,19 +155,20 @@ std::vector<float> LanguageModel::ComputeNextLogits(std::span<const int32_t> tok
   return logits;
 }
 
-void GenerateText(LanguageModel& model, const Tokenizer& tokenizer, std::string_view prompt,
-                  const SamplingOptions& options, ThreadPool& pool,
-                  FunctionRef<void(std::string_view)> emit_text) {
+std::string GenerateText(ModelTensors tensors, const Tokenizer& tokenizer, std::string_view prompt,
+                         const SamplingOptions& options, ThreadPool& pool,
+                         FunctionRef<void(std::string_view)> emit_text) {
   if (!(options.temperature >= 0)) {
     throw Error("the temperature must be 0 or more, but is {}", options.temperature);
   }
-  if (tokenizer.GetVocabSize() > model.GetVocabSize()) {
+  const int vocab_size = tensors.definition.model.vocab_size;
+  if (tokenizer.GetVocabSize() > vocab_size) {
     throw Error("the tokenizer has {} tokens, but model.vocab_size is {}", tokenizer.GetVocabSize(),
-                model.GetVocabSize());
+                vocab_size);
   }
   const TokenizerFile& file = tokenizer.GetFile();
   const auto [first_id, stop_ids] =
-      SelectGenerationTokens(file, GetTokenizerUse(model.definition()));
+      SelectGenerationTokens(file, GetTokenizerUse(tensors.definition));
   std::vector<int32_t> tokens = tokenizer.Encode(prompt);
   const bool has_first_id =
       file.ParsesSpecialTokens() && !tokens.empty() && tokens.front() == first_id;
@@ -162,6 +178,14 @@ void GenerateText(LanguageModel& model, const Tokenizer& tokenizer, std::string_
     if (end_id < 0) throw Error("the prompt is empty, and the tokenizer has no end-of-text token");
     tokens = {end_id};
   }
+
+  const size_t prompt_size = tokens.size();
+  const auto position_count = static_cast<size_t>(GetMaxPositionCount(tensors.definition));
+  const size_t context_size =
+      ComputeContextSize(prompt_size, options.max_token_count, position_count);
+  LanguageModel model(std::move(tensors), context_size, pool);
+  const std::vector<int32_t> candidates = ListCandidates(tokenizer, stop_ids, vocab_size);
+  size_t input_size = 0;  // of the last call of the model
 
   std::string emitted_text;  // of the tokens from first_index to emitted_index
   size_t first_index = 0;
@@ -182,16 +206,23 @@ void GenerateText(LanguageModel& model, const Tokenizer& tokenizer, std::string_
   };
   for (int count = 0; count < options.max_token_count; ++count) {
     emit_new_text(/*is_last=*/false);
-    std::vector<float> logits = model.ComputeNextLogits(tokens, pool);
-    logits.resize(tokenizer.GetVocabSize());
-    if (!std::ranges::all_of(logits, [](float logit) { return std::isfinite(logit); })) {
+    const std::vector<float> logits = model.ComputeNextLogits(tokens, pool);
+    input_size = tokens.size();
+    if (!std::ranges::all_of(candidates, [&](int32_t id) { return std::isfinite(logits[id]); })) {
       throw Error("the model computed a logit that is NaN or infinite at token {}", tokens.size());
     }
-    const int32_t token = SampleToken(logits, options, tokens.size());
+    const int32_t token = SampleToken(logits, candidates, options, tokens.size());
     if (stop_ids.contains(token)) break;
     tokens.push_back(token);
   }
   emit_new_text(/*is_last=*/true);
+  if (input_size <= position_count) return "";
+  return fmt::format(
+      "the {} has {} tokens, but the model was trained for at most {} (training.sequence_length or "
+      "model.max_position_embeddings){}",
+      prompt_size > position_count ? "prompt" : "text",
+      prompt_size > position_count ? prompt_size : tokens.size(), position_count,
+      input_size > context_size ? ", so the last tokens did not see the first" : "");
 }
 
 }  // namespace farpipe

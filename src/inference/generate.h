@@ -17,14 +17,11 @@ namespace farpipe {
 // in the export.
 class LanguageModel {
  public:
-  LanguageModel(ModelTensors tensors, ThreadPool& pool);
-
-  const RunDefinition& definition() const { return tensors_.definition; }
-  int GetVocabSize() const { return tensors_.definition.model.vocab_size; }
+  LanguageModel(ModelTensors tensors, size_t max_context_size, ThreadPool& pool);
 
   // Returns the logits of the token after `tokens`, which must extend those of the previous call.
-  // Only the new tokens are computed. Once the context exceeds training.sequence_length, its older
-  // half is dropped.
+  // Only the new tokens are computed. Once the context exceeds `max_context_size`, its older half
+  // is dropped.
   std::vector<float> ComputeNextLogits(std::span<const int32_t> tokens, ThreadPool& pool);
 
  private:
@@ -40,6 +37,7 @@ class LanguageModel {
                      ThreadPool& pool) const;
 
   ModelTensors tensors_;
+  size_t max_context_size_;
   std::deque<StageModel> stages_;
   std::map<Stage, PackedMatrix> expansions_;  // Of the anchors, [rank, hidden_size].
   std::map<Stage, Projector> projectors_;     // By compressed boundary.
@@ -58,8 +56,9 @@ struct SamplingOptions {
 
 // Passes the prompt and then its continuation to `emit_text`, in pieces of whole characters, until
 // the document ends or the token limit is reached. The text does not depend on `pool`.
-void GenerateText(LanguageModel& model, const Tokenizer& tokenizer, std::string_view prompt,
-                  const SamplingOptions& options, ThreadPool& pool,
-                  FunctionRef<void(std::string_view)> emit_text);
+// Returns a warning, which is empty unless the text has more tokens than the model has positions.
+std::string GenerateText(ModelTensors tensors, const Tokenizer& tokenizer, std::string_view prompt,
+                         const SamplingOptions& options, ThreadPool& pool,
+                         FunctionRef<void(std::string_view)> emit_text);
 
 }  // namespace farpipe

@@ -94,6 +94,17 @@ ModelTensors CollectModelTensors(const CommittedStep& step) {
   return model;
 }
 
+int64_t GetMaxPositionCount(const RunDefinition& definition) {
+  const RopeScaling& scaling = definition.model.rope_scaling;
+  int64_t count = definition.model.max_position_embeddings;
+  if (count == 0 && scaling.factor > 1)
+    count = static_cast<int64_t>(scaling.factor * scaling.original_length);
+  // The export has no window, so it computes the model's function only within one.
+  const int window = definition.model.sliding_window;
+  if (window > 0 && (count == 0 || count > window)) count = window;
+  return std::max<int64_t>(count, definition.training.sequence_length);
+}
+
 TokenizerUse GetTokenizerUse(const RunDefinition& definition) {
   return {.continues_checkpoint = !definition.origin.initial_weights_digest.empty(),
           .masks_documents = definition.training.mask_documents};

@@ -26,6 +26,9 @@ ModelTensors CollectStageTensors(const CommittedStep& step, Stage stage, ThreadP
 // Returns the names and shapes of the weights of CollectStageTensors, without reading a state.
 TensorMap ListStageWeights(const CommittedStep& step, Stage stage);
 
+// Returns the export's max_position_embeddings.
+int64_t GetMaxPositionCount(const RunDefinition& definition);
+
 TokenizerUse GetTokenizerUse(const RunDefinition& definition);
 
 }  // namespace farpipe

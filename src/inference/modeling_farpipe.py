@@ -36,6 +36,14 @@ class Anchors(nn.Embedding):
         return super().forward(input_ids) @ self.expansion.T
 
 
+class Projectors(nn.Module):
+    """Has a buffer for each compressed boundary. Offloading loads them only during a call."""
+
+    def forward(self, hidden: Tensor, index: int) -> Tensor:
+        projector = self.get_buffer(str(index))
+        return hidden @ projector @ projector.T
+
+
 class FarpipePreTrainedModel(PreTrainedModel):
     """Loads and resizes the tensors of the boundaries."""
 
@@ -43,11 +51,8 @@ class FarpipePreTrainedModel(PreTrainedModel):
 
     @classmethod
     def from_pretrained(cls, *args: Any, **kwargs: Any) -> Any:
-        # An export stores these tensors at the top level. transformers 4 skips a tensor of a base
-        # model that has the name of such a one, so they belong to a submodule.
-        kwargs.setdefault("key_mapping", {"^anchors": "model.subspaces.anchors",
-                                          "^projectors": "model.subspaces.projectors"})
-        return super().from_pretrained(*args, **kwargs)
+        # Otherwise transformers 4 never loads the buffers of a module that is offloaded to disk.
+        return super().from_pretrained(*args, **{**kwargs, "offload_buffers": True})
 
     def resize_token_embeddings(self, new_num_tokens: int | None = None,
                                 pad_to_multiple_of: int | None = None,
@@ -68,25 +73,27 @@ class FarpipeModel(FarpipePreTrainedModel, LlamaModel):
         self.subspaces.anchors = nn.ModuleDict(
             {str(stage): Anchors(config, rank)
              for stage, rank in enumerate(config.anchor_ranks) if stage > 0 and rank > 0})
-        self.subspaces.projectors = nn.Module()
-        next_modules = [*self.layers, self.norm]
+        self.subspaces.projectors = Projectors()
         for index, boundary in enumerate(config.boundaries):
             if boundary["rank"] > 0:
                 self.subspaces.projectors.register_buffer(
                     str(index), torch.zeros(config.hidden_size, boundary["rank"]))
-                next_modules[boundary["next_layer"]].register_forward_pre_hook(
-                    partial(self._cross_boundary, index), with_kwargs=True)
-        self._input_ids = None
-        self.register_forward_pre_hook(self._record_input_ids, with_kwargs=True)
+                if boundary["next_layer"] < len(self.layers):
+                    self.layers[boundary["next_layer"]].register_forward_pre_hook(
+                        partial(self._project_layer_input, index), with_kwargs=True)
+                else:
+                    self.layers[-1].register_forward_hook(
+                        partial(self._project_layer_output, index), with_kwargs=True)
+        self.register_forward_pre_hook(self._add_anchor_ids, with_kwargs=True)
         self.post_init()
 
-    def _record_input_ids(self, _module: nn.Module, args: Any, kwargs: Any) -> Any:
-        self._input_ids = args[0] if args else kwargs.get("input_ids")
-        if self._input_ids is None and kwargs.get("inputs_embeds") is not None:
-            self._input_ids = self._find_nearest_ids(kwargs["inputs_embeds"])
-        # The layers get the IDs as an argument, because gradient checkpointing repeats their calls
-        # after later forward passes. The final norm gets no such argument, and is never repeated.
-        return args, {**kwargs, "anchor_ids": self._input_ids}
+    def _add_anchor_ids(self, _module: nn.Module, args: Any, kwargs: Any) -> Any:
+        input_ids = args[0] if args else kwargs.get("input_ids")
+        if input_ids is None and kwargs.get("inputs_embeds") is not None:
+            input_ids = self._find_nearest_ids(kwargs["inputs_embeds"])
+        # The layers get the IDs as an argument, because calls may be concurrent, and gradient
+        # checkpointing repeats them after later forward passes.
+        return args, {**kwargs, "anchor_ids": input_ids}
 
     @torch.no_grad()
     def _find_nearest_ids(self, inputs_embeds: Tensor) -> Tensor:
@@ -99,17 +106,21 @@ class FarpipeModel(FarpipePreTrainedModel, LlamaModel):
         anchors = self.subspaces.anchors[str(stage)] if stage > 0 else self.embed_tokens
         return anchors(input_ids)
 
-    def _cross_boundary(self, index: int, _module: nn.Module, args: Any, kwargs: Any) -> Any:
-        hidden = args[0]
-        input_ids = kwargs.get("anchor_ids", self._input_ids)
-        projector = self.subspaces.projectors.get_buffer(str(index))
+    def _project_layer_input(self, index: int, _module: nn.Module, args: Any, kwargs: Any) -> Any:
+        return (self._cross_boundary(index, args[0], kwargs["anchor_ids"]), *args[1:]), kwargs
+
+    def _project_layer_output(self, index: int, _module: nn.Module, _args: Any, kwargs: Any,
+                              hidden: Tensor) -> Tensor:
+        return self._cross_boundary(index, hidden, kwargs["anchor_ids"])
+
+    def _cross_boundary(self, index: int, hidden: Tensor, input_ids: Tensor) -> Tensor:
         uses_anchors = self.config.boundaries[index]["uses_anchors"]
         if uses_anchors:
             hidden = hidden - self._compute_offsets(index, input_ids)
-        hidden = hidden @ projector @ projector.T
+        hidden = self.subspaces.projectors(hidden, index)
         if uses_anchors:
             hidden = hidden + self._compute_offsets(index + 1, input_ids)
-        return (hidden, *args[1:]), kwargs
+        return hidden
 
 
 class FarpipeForCausalLM(FarpipePreTrainedModel, LlamaForCausalLM):

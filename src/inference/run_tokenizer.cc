@@ -65,7 +65,11 @@ StepTokenizer TokenizerCollector::FindTokenizer(
     return RefuseTokenizer(any, name + " is missing or damaged", step.record.step);
   }
   // The run's data named no tokenizer file, but that of another run of its history did.
-  if (!run.tokenizer.file) return {any.reference ? any.tokenizer : run.tokenizer};
+  if (!run.tokenizer.file) {
+    DataTokenizer tokenizer = any.reference ? any.tokenizer : run.tokenizer;
+    if (!tokenizer.file) AddCheckpointFiles(run.checkpoint_files, tokenizer.file);
+    return {std::move(tokenizer)};
+  }
   TokenizerFile& file = *run.tokenizer.file;
   const ForkPoint& fork = step.definition.origin.fork;
   const bool has_changed_data = !fork.source_positions.empty();

@@ -23,7 +23,9 @@ def read_tensors(directory):
     content = (directory / "model.safetensors").read_bytes()
     (header_size,) = struct.unpack_from("<Q", content)
     header, data = json.loads(content[8:8 + header_size]), content[8 + header_size:]
-    return {name: (entry["dtype"], entry["shape"], data[slice(*entry["data_offsets"])])
+    # Earlier releases stored the anchors and the projectors without the name of their module.
+    return {name.removeprefix("model.subspaces."):
+            (entry["dtype"], entry["shape"], data[slice(*entry["data_offsets"])])
             for name, entry in header.items() if name != "__metadata__"}
 
 

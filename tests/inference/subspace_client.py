@@ -2,7 +2,9 @@
 
 import json
 import sys
+from concurrent.futures import ThreadPoolExecutor
 
+import safetensors.torch
 import torch
 import transformers
 
@@ -44,6 +46,36 @@ def compute_base_model_errors(directory):
     return [(model.lm_head(base_model(**inputs).last_hidden_state) - expected).abs().max().item()
             for inputs in [{"input_ids": TOKENS},
                            {"inputs_embeds": base_model.get_input_embeddings()(TOKENS)}]]
+
+
+def compute_resumption_error(directory, output_directory):
+    """Saves a fine-tuned model, and loads its tensors by name, as Trainer does to resume."""
+    model, resumed = load_model(directory), load_model(directory)
+    model(TOKENS, labels=TOKENS).loss.backward()
+    torch.optim.AdamW(model.parameters(), lr=0.01).step()
+    model.save_pretrained(output_directory)
+    tensors = safetensors.torch.load_file(f"{output_directory}/model.safetensors")
+    resumed.load_state_dict(tensors, strict=False)
+    return (resumed(TOKENS).logits - model(TOKENS).logits).abs().max().item()
+
+
+def compute_concurrency_error(directory):
+    """Runs a whole request in another thread while the first is in its first layer."""
+    model = load_model(directory)
+    expected = model(TOKENS[:1]).logits
+
+    def run_other_request(*_arguments):
+        hook.remove()
+        with ThreadPoolExecutor() as pool:
+            pool.submit(model, TOKENS[1:]).result()
+
+    hook = model.model.layers[0].mlp.register_forward_hook(run_other_request)
+    return (model(TOKENS[:1]).logits - expected).abs().max().item()
+
+
+def compute_loss(directory, sequences):
+    tokens = torch.tensor(sequences)
+    return load_model(directory)(tokens, labels=tokens).loss.item()
 
 
 if __name__ == "__main__":

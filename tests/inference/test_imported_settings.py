@@ -79,7 +79,7 @@ def check_exports(directory):
         **json.loads((directory / "llama/tokenizer.json").read_text()), "post_processor": None}
     assert json.loads((export / "tokenizer_config.json").read_text()) == {
         **json.loads((directory / "llama/tokenizer_config.json").read_text()),
-        "add_bos_token": False}
+        "add_bos_token": False, "tokenizer_class": "PreTrainedTokenizerFast"}
     name = "chat_template.jinja"
     assert (export / name).read_bytes() == (directory / "llama" / name).read_bytes()
 

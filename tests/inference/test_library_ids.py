@@ -9,6 +9,7 @@ import tarfile
 import pytest
 
 import test_exported_tokenizers
+from known_bugs import expect_failure
 from launched_run import check_success, run_farpipe
 from test_added_token_limits import THINK_TEXTS, copy_checkpoint, encode_with_export
 from test_added_tokens import create_added_token, update_json
@@ -154,6 +155,18 @@ def test_export_names_the_llama_cpp_option_if_the_converter_ignores_the_key(tmp_
     option = "--override-kv tokenizer.ggml.add_space_prefix=bool:false"
     assert (option in result.stderr) == ("llama-quantize" in result.stderr) == is_qwen
     assert any(option in path.read_text() for path in export.glob("README.md")) == is_qwen
+
+
+def test_qwen_export_without_a_leading_space_gets_none_in_llama_cpp(tmp_path):
+    """Applies the converter's rule, which journal/bug-t205-other-consumers.md has checked."""
+    prepare_with_trained_tokenizer(tmp_path, adds_space=False)
+    train_model(tmp_path, "run", {"training.steps": 1, "model.qk_norm": True,
+                                  "compression.ratio": 1})
+    export = export_model(tmp_path / "run", tmp_path / "export")
+    assert read_json(export / "tokenizer_config.json")["add_prefix_space"] is False
+    [architecture] = read_json(export / "config.json")["architectures"]
+    with expect_failure("T205"):
+        assert not (architecture.startswith("Qwen") and (export / "tokenizer.model").exists())
 
 
 def test_new_tokenizer_has_the_space_that_llama_cpp_adds_to_qwen_prompts(tmp_path, sources):

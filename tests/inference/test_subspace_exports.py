@@ -10,17 +10,18 @@ import test_initial_weights
 from launched_run import read_json_lines
 from test_added_tokens import update_json
 from test_initial_weights import SUBSPACE, TUNING
-from trained_run import (VOCAB_SIZE, call_client, export_model, requires_transformers, run_training,
-                         train_model)
+from trained_run import (PROJECTED, VOCAB_SIZE, call_client, evaluate_model, export_model,
+                         prepare_corpus, requires_transformers, run_training, train_model)
 
 directory = test_initial_weights.directory
 
 
 def read_tensors(export):
+    """Names the tensors as earlier releases did, whose exports copy_export thus imitates."""
     content = (export / "model.safetensors").read_bytes()
     start = 8 + int.from_bytes(content[:8], "little")
-    return {name: numpy.frombuffer(content[start:][slice(*entry["data_offsets"])],
-                                   "<f4").reshape(entry["shape"])
+    return {name.removeprefix("model.subspaces."): numpy.frombuffer(
+                content[start:][slice(*entry["data_offsets"])], "<f4").reshape(entry["shape"])
             for name, entry in json.loads(content[8:start]).items() if name != "__metadata__"}
 
 
@@ -115,3 +116,17 @@ def test_export_is_an_ordinary_transformers_model(directory, tmp_path, monkeypat
     assert max(base_errors + resize_errors) < 1e-5
     settings = create_settings(tmp_path / "mean", VOCAB_SIZE + 8)
     check_loss_is_kept(directory, train_model(directory, "resized", settings))
+
+
+@requires_transformers
+def test_export_resumes_and_serves_concurrent_requests(tmp_path, monkeypatch):
+    """The last stage has no layer, so its boundary follows the last one."""
+    monkeypatch.setenv("HF_MODULES_CACHE", str(tmp_path / "modules"))
+    sequences = prepare_corpus(tmp_path)
+    train_model(tmp_path, "run", {**SUBSPACE, **PROJECTED, "model.layers_per_stage": [1, 1, 0]})
+    export = export_model(tmp_path / "run", tmp_path / "export")
+    loss, *errors = call_client("subspace_client.py", [
+        ["compute_loss", export, sequences], ["compute_concurrency_error", export],
+        ["compute_resumption_error", export, tmp_path / "saved"]])
+    assert loss == pytest.approx(evaluate_model(tmp_path / "run")["loss"], rel=0.002)
+    assert errors == pytest.approx([0, 0], abs=1e-5)
