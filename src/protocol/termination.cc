@@ -12,6 +12,7 @@ constexpr Duration kStallWarningDelay = seconds(30);
 }  // namespace
 
 void Termination::OnShutdown(const WorkerName& source, const Shutdown& shutdown) {
+  confirmed_peers_.insert(source);
   if (context_.options.is_paused && shutdown.failure) return;
   if (!shutdown_ && !invalidations_.ListExcluded().contains(source)) shutdown_ = shutdown;
 }
@@ -40,7 +41,8 @@ std::optional<NodeOutcome> Termination::DecideOutcome() {
   if (context_.worker_failure) return NodeOutcome{Kind::kFailed, *context_.worker_failure};
   if (context_.run_failure && !shutdown_) shutdown_ = {context_.run_failure};
   if (shutdown_) {
-    for (const WorkerName& peer : overlay_.ListNeighbors()) overlay_.Send(peer, *shutdown_);
+    notified_peers_ = overlay_.ListNeighbors();
+    for (const WorkerName& peer : notified_peers_) overlay_.Send(peer, *shutdown_);
     if (!shutdown_->failure) return NodeOutcome{Kind::kStopped};
     return NodeOutcome{Kind::kFailed, shutdown_->failure->message, shutdown_->failure->kind};
   }
@@ -66,6 +68,13 @@ void Termination::WarnOfPossibleEnd() {
       "its copy; or end it with `farpipe stop`",
       *stage, kStallWarningDelay / seconds(1), ledger_.GetCommittedStep(),
       context_.retention.final_step));
+}
+
+bool Termination::AwaitsConfirmation() const {
+  if (!shutdown_ || shutdown_->failure) return false;
+  return std::ranges::any_of(overlay_.ListNeighbors(), [&](const WorkerName& peer) {
+    return ContainsValue(notified_peers_, peer) && !confirmed_peers_.contains(peer);
+  });
 }
 
 void Termination::UpdateTermination(bool is_writing, bool is_disk_hung) {
@@ -94,7 +103,8 @@ void Termination::UpdateTermination(bool is_writing, bool is_disk_hung) {
   // Workers enter a fork one by one, and its last step may follow at once.
   const bool is_switching =
       !context_.options.history.empty() && !shutdown_ && context_.now < *start_time_ + kMaxLinger;
-  const bool is_needed = is_writing || is_switching || finish_.NeedsLinger();
+  const bool is_needed =
+      is_writing || is_switching || AwaitsConfirmation() || finish_.NeedsLinger();
   const Duration linger = is_needed ? kMaxLinger : kMinLinger;
   if (context_.now >= linger_start_time_ + linger) outcome_ = pending_outcome_;
 }

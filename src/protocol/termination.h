@@ -37,6 +37,8 @@ class Termination {
   // Returns nothing while the node continues. Floods a shutdown, so call it until it has a result.
   std::optional<NodeOutcome> DecideOutcome();
   void WarnOfPossibleEnd();
+  // Whether a neighbour has not confirmed the stop yet.
+  bool AwaitsConfirmation() const;
 
   Context& context_;
   Overlay& overlay_;
@@ -44,6 +46,8 @@ class Termination {
   const InvalidationLog& invalidations_;
   const FinishTracker& finish_;
   std::optional<Shutdown> shutdown_;
+  std::set<WorkerName> confirmed_peers_;        // They have sent a shutdown.
+  std::vector<WorkerName> notified_peers_;      // This worker has sent them its own.
   std::optional<NodeOutcome> pending_outcome_;  // Becomes `outcome_` when the lingering ends.
   std::optional<Time> start_time_;
   Time linger_start_time_{};

@@ -126,8 +126,9 @@ def test_a_replay_continues_from_the_archive(run, archive):
     cluster.start_members()
     assert set(cluster.wait_for_exit()) == {0}
     assert "Restored step 495 " in cluster.read_log("b")
-    assert "Restored stage 0 of step 495 from the archive" in cluster.read_log("a")
-    assert 494 not in cluster.list_computed_steps("b")
+    # Either worker may do that, and the other then fetches the state from it.
+    assert "Restored stage 0 of step 495 from the archive" in "".join(map(cluster.read_log, "ab"))
+    assert 494 not in cluster.list_computed_steps("a") + cluster.list_computed_steps("b")
     cluster.check_commits(expected)
 
 

@@ -52,6 +52,24 @@ TEST(StopRequestTest, AWorkerThatWasCutOffDoesNotStopTheResumedRun) {
   for (const Machine* machine : others) EXPECT_FALSE(machine->outcome.has_value());
 }
 
+// `farpipe stop` says of every other worker that it may still be running.
+TEST(StopRequestTest, TheRequesterWaitsForTheConfirmationOfADelayedPeer) {
+  const Oracle oracle = ComputeFenmarkOracle(90, 2, 2);
+  Cluster cluster(CreateScenarioWithoutCommits(oracle), oracle, 1);
+  cluster.StartAllWorkers();
+  Machine& requester = cluster.GetMachine("s0a");
+  ASSERT_TRUE(cluster.RunUntil([&] { return GetAgreedStep(requester) >= Step(2); }, 600s));
+  cluster.CutPower(cluster.GetMachine("s1a"));  // A stalled run stops without a commit.
+  cluster.RunFor(20s);
+  cluster.SetPaused(cluster.GetMachine("s0b"), true);
+  RequestStop(cluster, requester);
+  cluster.RunFor(900ms);
+  EXPECT_FALSE(requester.outcome.has_value());
+  cluster.SetPaused(cluster.GetMachine("s0b"), false);
+  cluster.RunFor(500ms);
+  EXPECT_TRUE(requester.outcome.has_value());
+}
+
 TEST(StopRequestTest, ARestartedWorkerDoesNotShortenTheWaitForSlowSteps) {
   const Oracle oracle = ComputeFenmarkOracle(90, 2, 2);
   for (const char* requester_name : {"s0a", "s0b"}) {
