@@ -95,7 +95,7 @@ void CommitReporter::UpdateTimer(const std::vector<CommitRecord>& commits) {
   // The first records may come from the disk or from catching up, and say nothing about speed.
   timer_.AddCommit(step.value(), time,
                    last_step_ == Step(0)
-                       ? step > Step(1)
+                       ? step > last_uncommitted_step_ + 1
                        : step - last_step_ > kMaxBurstCommitCount * commit_interval_);
   const std::optional<double> interval_seconds = timer_.EstimateIntervalSeconds();
   if (!interval_seconds || last_step_ == Step(0) || now < next_timing_write_time_) return;

@@ -49,8 +49,13 @@ void CommitTimer::AddCommit(int64_t step, double time, bool is_backlog) {
     sample_count_ = 0;
   } else {
     step_rate_.AddCommit(step, time);
-    if (++sample_count_ > 2 || (sample_count_ == 2 && last_step_ == 1))
+    const std::optional<double> step_seconds = uncommitted_step_rate_.EstimateStepSeconds();
+    if (++sample_count_ > 2 || (sample_count_ == 2 && last_step_ == 1)) {
       last_interval_seconds_ = time - last_time_;
+    } else if (last_interval_seconds_ && step_seconds) {
+      // The estimate of AddUncommittedStep includes the wait for the other workers to start.
+      last_interval_seconds_ = *step_seconds * static_cast<double>(step - last_step_);
+    }
   }
   last_step_ = step;
   last_time_ = time;
@@ -59,8 +64,14 @@ void CommitTimer::AddCommit(int64_t step, double time, bool is_backlog) {
 void CommitTimer::AddUncommittedStep(int64_t step, double time) {
   // Several steps arrive together only at a worker that is catching up.
   if (step > std::max(last_uncommitted_step_, last_step_) + 1) uncommitted_step_rate_ = {};
+  // The first step may have arrived late, so a whole step has been timed only with the third.
+  const bool has_whole_step = uncommitted_step_rate_.EstimateStepSeconds().has_value();
   last_uncommitted_step_ = step;
   uncommitted_step_rate_.AddCommit(step, time);
+  if (stored_timing_ || (!has_whole_step && !last_interval_seconds_)) return;
+  // An interval lasts at least a step, and at least as long as the current one has so far.
+  last_interval_seconds_ = std::max({last_interval_seconds_.value_or(0), time - last_time_,
+                                     uncommitted_step_rate_.EstimateStepSeconds().value_or(0)});
 }
 
 std::optional<double> CommitTimer::EstimateStepSeconds() const {
