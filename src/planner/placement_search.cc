@@ -16,6 +16,8 @@ namespace {
 constexpr int kMaxSiteOrderCount = 24;
 // Bounds each phase of the search, in workers and stages of all candidates: a few seconds.
 constexpr int64_t kSearchBudget = 30'000;
+// Their number is exponential in the sites, and those that the lower bound rejects spend no budget.
+constexpr int kMaxAssignmentsPerSiteOrder = 256;
 constexpr double kMinGain = 0.002;
 constexpr double kSimulationTolerance = 0.02;
 constexpr double kRatioTolerance = 0.02;
@@ -155,8 +157,13 @@ class PlacementSearch {
 
   // Gives each site consecutive stages: as many as its share of the speed, rounded either way, or
   // as many as it has pairs of workers if those are fewer.
-  void EvaluateSiteOrder(std::span<const std::string> sites, SiteAssignment assignment) {
-    if (sites.empty()) return EvaluateAssignment(assignment);
+  // Returns the number of evaluated assignments, which is at most `max_count`.
+  int EvaluateSiteOrder(std::span<const std::string> sites, SiteAssignment assignment,
+                        int max_count = kMaxAssignmentsPerSiteOrder) {
+    if (sites.empty()) {
+      EvaluateAssignment(assignment);
+      return 1;
+    }
     double total_speed = 0;
     for (const std::string& site : sites) total_speed += site_speeds_.at(site);
     const double share = static_cast<double>(stage_count_ - std::ssize(assignment)) *
@@ -165,10 +172,14 @@ class PlacementSearch {
     std::set counts{std::floor(share), std::ceil(share)};
     const int pair_count = site_worker_counts_.at(sites.front()) / 2;
     if (sites.size() > 1 && pair_count < share) counts.insert(pair_count);
+    int assignment_count = 0;
     for (const double count : counts) {
+      if (assignment_count == max_count) break;
       assignment.resize(first_stage + static_cast<size_t>(count), {sites.front()});
-      EvaluateSiteOrder(sites.subspan(1), assignment);
+      assignment_count +=
+          EvaluateSiteOrder(sites.subspan(1), assignment, max_count - assignment_count);
     }
+    return assignment_count;
   }
 
   // Two other sites compute, and the workers of `relay_site` relay a part of their messages.

@@ -250,6 +250,19 @@ TEST(PlacementSearchTest, BalancesTheStagesOfEachLane) {
               ElementsAre(::testing::Pair("east", 512), ::testing::Pair("west", 512)));
 }
 
+// There are 77 million ways to give the 8 stages to these sites in one order.
+TEST(PlacementSearchTest, EndsWithManySites) {
+  Config config = CreateConfig(200, 1);
+  config.definition.model.layers_per_stage.assign(8, 1);
+  config.cluster = {};
+  for (int index = 0; index < 40; ++index) {
+    config.cluster.workers.push_back(
+        {fmt::format("w{}", index), index % 8, fmt::format("site{}", index)});
+  }
+  StageCostModel cost_model(kHardware);
+  EXPECT_NO_THROW(ValidateCluster(ProposePlacement(config, cost_model)));
+}
+
 TEST(PlacementSearchTest, OneWorkerHostsEveryStage) {
   Config config = CreateConfig(5, 8);
   config.cluster = {.workers = {{"only"}}};
