@@ -207,10 +207,8 @@ class Verifier {
     for (const CheckpointFile& file : reader.ListAllCheckpointFiles()) {
       if (!pinned_steps.contains({file.run_index, file.step})) continue;
       VerifyCheckpoint(file.path);
-      // Unlike a reader, this log does not take a damaged record from its copy.
-      const CommitLog log(file_system_, reader.SelectRun(file.run_index).GetCommitDirectory(),
-                          reader.GetDirectory());
-      if (log.Read(file.step, 1).empty()) {
+      const CommitLog log(file_system_, reader.SelectRun(file.run_index).GetCommitDirectory());
+      if (!log.IsInSegmentFile(file.step)) {
         for (const Path& path :
              log.Scan(report_.run_id, [](const CommitRecord&) {}).damaged_paths) {
           const std::lock_guard lock(mutex_);

@@ -62,6 +62,7 @@ class Catalog {
     for (size_t index = 0; index < sources.size(); ++index) {
       AddInventory(sources[index], inventories[index]);
     }
+    RebuildUnloggedCommits(inventories);
     const StepCatalog steps(std::move(inventories));
     const int run_index = steps.SelectRun(step, run_selector);
     if (run_index > 0) origin_step_ = steps.history()[run_index].fork_step;

@@ -48,13 +48,17 @@ void AlignInventory(const RunHistory& history, CheckpointInventory& inventory) {
   }
 }
 
-void RebuildReportedCommits(std::vector<CheckpointInventory>& inventories) {
+// A fork continues a log, and so cannot use the steps after its end.
+void RebuildReportedCommits(std::vector<CheckpointInventory>& inventories,
+                            bool includes_later_steps) {
   std::vector<StateInfo> states;
   for (const CheckpointInventory& inventory : inventories) {
     states.insert(states.end(), inventory.states.begin(), inventory.states.end());
   }
   for (CheckpointInventory& inventory : inventories) {
+    const Step log_end = inventory.commits.empty() ? Step(0) : inventory.commits.back().step;
     for (const ReportedCommit& commit : std::exchange(inventory.reported_commits, {})) {
+      if (commit.record.step > log_end && !includes_later_steps) continue;
       const std::optional<CommitRecord> record = RebuildCommitRecord(commit, states);
       if (!record) continue;
       inventory.commits.push_back(*record);
@@ -71,14 +75,15 @@ CheckpointInventory ReadInventory(const StoreReader& directory_reader) {
   CheckpointInventory inventory{.run_index = reader.GetRunIndex()};
   if (inventory.run_index > 0) inventory.history = history;
   std::set<Step> steps;
+  std::set<Step> unlogged_steps;
   std::map<int, std::set<Step>> abandoned_steps;
   for (const CheckpointFile& file : reader.ListAllCheckpointFiles()) {
     const std::optional<CheckpointEntry> entry = reader.ReadCheckpointEntry(file.path);
     if (!entry) continue;
     inventory.states.push_back(entry->info);
     steps.insert(file.step);
-    if (!IsInLine(history, file.run_index, file.step))
-      abandoned_steps[file.run_index].insert(file.step);
+    const bool is_in_line = IsInLine(history, file.run_index, file.step);
+    (is_in_line ? unlogged_steps : abandoned_steps[file.run_index]).insert(file.step);
   }
   const PinSet pins = inventory.run_index > 0 ? RetentionFiles(reader).ReadPins() : PinSet();
   for (int index = 0; index < inventory.run_index; ++index) {
@@ -91,10 +96,10 @@ CheckpointInventory ReadInventory(const StoreReader& directory_reader) {
     }
   }
   inventory.commits = ReadCommitsOfSteps(reader, steps);
-  if (inventory.commits.empty()) return inventory;
-  steps.erase(steps.lower_bound(inventory.commits.back().step), steps.end());
-  for (const CommitRecord& record : inventory.commits) steps.erase(record.step);
-  inventory.reported_commits = ReadReportedCommits(reader, inventory.run_index, steps);
+  const Step log_end = inventory.commits.empty() ? Step(0) : inventory.commits.back().step;
+  unlogged_steps.insert(steps.begin(), steps.lower_bound(log_end));
+  for (const CommitRecord& record : inventory.commits) unlogged_steps.erase(record.step);
+  inventory.reported_commits = ReadReportedCommits(reader, inventory.run_index, unlogged_steps);
   return inventory;
 }
 
@@ -110,8 +115,12 @@ void MergeRunHistory(RunHistory& newest, const RunHistory& other) {
   newest.insert(newest.end(), right, other.end());
 }
 
+void RebuildUnloggedCommits(std::vector<CheckpointInventory>& inventories) {
+  RebuildReportedCommits(inventories, /*includes_later_steps=*/true);
+}
+
 RunHistory AlignInventories(std::vector<CheckpointInventory>& inventories) {
-  RebuildReportedCommits(inventories);
+  RebuildReportedCommits(inventories, /*includes_later_steps=*/false);
   RunHistory history;
   for (const CheckpointInventory& inventory : inventories) {
     MergeRunHistory(history, inventory.history);

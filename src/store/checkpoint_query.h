@@ -39,7 +39,7 @@ struct CheckpointInventory {
   int run_index = 0;
   std::vector<RunCommit> parent_commits;  // The same for the steps that rollbacks have abandoned.
   RunHistory history;                     // Empty unless the run is a fork.
-  // Of the steps of `states` in a gap of the log. AlignInventories adds them to `commits`.
+  // Of the steps of `states` that the log lacks. AlignInventories adds those in a gap to `commits`.
   std::vector<ReportedCommit> reported_commits;
   FARPIPE_FIELDS(states, commits, run_index, parent_commits, history, reported_commits)
 };
@@ -49,6 +49,10 @@ CheckpointInventory ReadInventory(const StoreReader& reader);
 
 // Makes `newest` the longer of itself and `other`. Throws Error if neither extends the other.
 void MergeRunHistory(RunHistory& newest, const RunHistory& other);
+
+// Adds the `reported_commits` to `commits`, also those after the end of a log. It is for callers
+// that only read states, and precedes AlignInventories.
+void RebuildUnloggedCommits(std::vector<CheckpointInventory>& inventories);
 
 // Makes each inventory describe the newest fork that any of them has, and returns its history. The
 // commits that this fork has abandoned become parent commits. Throws Error for rival forks.

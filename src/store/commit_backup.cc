@@ -5,20 +5,22 @@
 
 #include "store/files.h"
 #include "store/reported_commits.h"
+#include "store/stored_record.h"
 
 namespace farpipe {
 namespace {
 
+constexpr const char* kCommitBackupName = "commits.backup";
+
 // Returns the intact entries of `steps`, by their digests.
-std::map<Digest, CommitRecord> ReadBackup(const StoreReader& reader, const std::set<Step>& steps) {
-  FileSystem& file_system = reader.file_system();
-  const std::string path = FindReportDirectory(reader) / kCommitBackupName;
+std::map<Digest, CommitRecord> ReadBackup(FileSystem& file_system, const std::string& path,
+                                          const std::set<Step>& steps) {
   std::map<Digest, CommitRecord> records;
   Bytes bytes;
   try {
     bytes = ReadFilePrefix(file_system, path, SIZE_MAX);
   } catch (const Error&) {
-    // Releases before 0.4.0 wrote no backup, and no run depends on it.
+    // No run depends on the file.
   }
   for (ByteSpan input = bytes; !input.empty();) {
     const ByteSpan entry = input;
@@ -34,22 +36,28 @@ std::map<Digest, CommitRecord> ReadBackup(const StoreReader& reader, const std::
 
 }  // namespace
 
-Bytes EncodeCommitBackupEntry(const CommitRecord& record) {
-  Bytes bytes;
-  AppendStoredRecord(StoredRecordKind::kCommit, Serialize(record), bytes);
-  return bytes;
-}
-
-std::vector<CommitRecord> RestoreCommitsFromBackup(Store& store,
-                                                   const std::set<Step>& missing_steps) {
+std::vector<CommitRecord> ReadMissingCommitsFromBackup(const StoreReader& reader) {
+  const std::filesystem::path path = FindReportDirectory(reader) / kCommitBackupName;
+  if (!reader.file_system().Exists(path)) return {};
+  const Step last_step = reader.ReadLastCommit().value_or(CommitRecord()).step;
+  std::set<Step> missing_steps;
+  for (Step step(1); step < last_step;) {
+    const Step end_step = std::min(step + CommitLog::kStepsPerSegment, last_step);
+    const std::vector<CommitRecord> intact = reader.ReadIntactCommits(step, end_step - 1);
+    for (; step < end_step; ++step) {
+      if (!std::ranges::binary_search(intact, step, {}, &CommitRecord::step)) {
+        missing_steps.insert(step);
+      }
+    }
+  }
   if (missing_steps.empty()) return {};
-  const std::map<Digest, CommitRecord> backup = ReadBackup(store.reader(), missing_steps);
+  const std::map<Digest, CommitRecord> backup =
+      ReadBackup(reader.file_system(), path, missing_steps);
   std::vector<CommitRecord> records;
-  if (backup.empty()) return records;
   for (auto step = missing_steps.rbegin(); step != missing_steps.rend(); ++step) {
     std::vector<CommitRecord> successor;
     if (!missing_steps.contains(*step + 1)) {
-      successor = store.ReadCommits(*step + 1, 1);
+      successor = reader.ReadCommits(*step + 1, 1);
     } else if (!records.empty() && records.back().step == *step + 1) {
       successor = {records.back()};
     }
@@ -58,7 +66,6 @@ std::vector<CommitRecord> RestoreCommitsFromBackup(Store& store,
     if (entry != backup.end()) records.push_back(entry->second);
   }
   std::ranges::reverse(records);
-  if (!records.empty()) store.RestoreCommits(records);
   return records;
 }
 

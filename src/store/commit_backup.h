@@ -1,22 +1,17 @@
 #pragma once
 
-// commits.backup: an unsynced second copy of the commit records, beside commits.jsonl. It is only
-// appended to, so it may have torn entries, duplicates and the records of abandoned runs.
+// commits.backup, which the first builds of release 0.4.0 appended to beside commits.jsonl. It may
+// have torn entries, duplicates and the records of abandoned runs. Those builds did not give every
+// segment a copy, so the file can have the only intact record of a step.
 
-#include <set>
 #include <vector>
 
-#include "store/store.h"
+#include "store/store_reader.h"
 
 namespace farpipe {
 
-inline constexpr const char* kCommitBackupName = "commits.backup";
-
-Bytes EncodeCommitBackupEntry(const CommitRecord& record);
-
-// Fills the gaps `missing_steps` of the commit log from the backup, and returns the ascending
-// records that it wrote. The hash chain identifies them, backwards from the end of each gap.
-std::vector<CommitRecord> RestoreCommitsFromBackup(Store& store,
-                                                   const std::set<Step>& missing_steps);
+// Returns the ascending records of the file that fill gaps in the lineage of `reader`. The hash
+// chain identifies them, backwards from the end of each gap.
+std::vector<CommitRecord> ReadMissingCommitsFromBackup(const StoreReader& reader);
 
 }  // namespace farpipe

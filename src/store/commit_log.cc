@@ -7,7 +7,6 @@
 
 #include "base/serialize.h"
 #include "store/files.h"
-#include "store/segment_copies.h"
 #include "store/stored_record.h"
 
 namespace farpipe {
@@ -15,8 +14,6 @@ namespace {
 
 constexpr std::string_view kSegmentExtension = ".log";
 constexpr std::string_view kPendingName = "pending";
-
-Step GetSegmentStart(Step step) { return step - (step.value() - 1) % CommitLog::kStepsPerSegment; }
 
 // Accepts only the canonical encoding, because Append relies on each record's size.
 CommitRecord ConsumeCommitRecord(ByteSpan& input, std::string_view path) {
@@ -50,24 +47,43 @@ Bytes EncodeRecords(std::span<const CommitRecord> records) {
 
 // Removes the records of the first one's segment from `records`, and returns them.
 std::span<const CommitRecord> ConsumeSegmentRecords(std::span<const CommitRecord>& records) {
-  const Step first_step = GetSegmentStart(records.front().step);
+  const Step end_step =
+      CommitLog::GetSegmentStart(records.front().step) + CommitLog::kStepsPerSegment;
   size_t count = 0;
-  while (count < records.size() && GetSegmentStart(records[count].step) == first_step) ++count;
+  while (count < records.size() && records[count].step < end_step) ++count;
   return std::exchange(records, records.subspan(count)).first(count);
 }
 
 }  // namespace
 
-// The intact records of one segment file, on both sides of any damage.
+// The intact records of one segment, on both sides of any damage.
 struct CommitLog::Segment {
   struct Entry {
     CommitRecord record;
-    uint64_t end_offset = 0;  // 0 for a pending record.
+    uint64_t end_offset = 0;  // 0 for a pending or a copied record.
   };
   std::map<Step, Entry> entries;
   std::string damage_report;
   bool is_torn = false;  // The only damage is an incomplete last record.
   bool is_unreadable = false;
+  bool has_copied_records = false;
+
+  bool HasEveryStepUpTo(Step step) const {
+    return std::distance(entries.begin(), entries.upper_bound(step)) > step - GetSegmentStart(step);
+  }
+
+  // Whether `record` differs from the entry of its step, or is not chained to its neighbours.
+  bool IsContradictedBy(const CommitRecord& record) const {
+    if (const auto entry = entries.find(record.step); entry != entries.end()) {
+      return entry->second.record != record;
+    }
+    const auto previous = entries.find(record.step - 1);
+    const auto next = entries.find(record.step + 1);
+    return (previous != entries.end() &&
+            ComputeCommitDigest(previous->second.record) != record.parent_digest) ||
+           (next != entries.end() &&
+            next->second.record.parent_digest != ComputeCommitDigest(record));
+  }
 
   Bytes EncodeUpTo(Step last_step) const {
     Bytes bytes;
@@ -82,7 +98,8 @@ CommitLog::CommitLog(FileSystem& file_system, std::filesystem::path directory,
                      std::filesystem::path state_directory)
     : file_system_(file_system),
       directory_(std::move(directory)),
-      state_directory_(std::move(state_directory)) {}
+      state_directory_(std::move(state_directory)),
+      copies_(file_system, directory_) {}
 
 bool CommitLog::IsLogFileName(const std::string& name) {
   const size_t digit_count = name.find_first_not_of("0123456789");
@@ -115,6 +132,7 @@ std::vector<Step> CommitLog::ListSegments() const {
   for (const CommitRecord& record : ReadPendingRecords()) {
     first_steps.insert(GetSegmentStart(record.step));
   }
+  for (const Step last_step : copies_.ListCopies()) first_steps.insert(GetSegmentStart(last_step));
   for (const std::string& name : file_system_.ListDirectory(directory_)) {
     int64_t step = 0;
     std::from_chars(name.data(), name.data() + name.size(), step);
@@ -123,41 +141,49 @@ std::vector<Step> CommitLog::ListSegments() const {
   return {first_steps.begin(), first_steps.end()};
 }
 
-std::vector<CommitRecord> CommitLog::ReadCopiedRecords(Step step, const Segment& segment) const {
-  const bool is_damaged = !segment.damage_report.empty();
-  const bool is_reader = state_directory_.empty();
-  if (std::ssize(segment.entries) == kStepsPerSegment ||
-      (is_damaged ? !is_reader : segment.entries.empty())) {
-    return {};
-  }
-  const Step first_step = is_reader ? GetSegmentStart(step) : segment.entries.rbegin()->first + 1;
-  if (GetSegmentStart(first_step) != GetSegmentStart(step)) return {};
-  const Bytes bytes = SegmentCopies(file_system_, directory_).ReadCopy(first_step);
+std::vector<CommitRecord> CommitLog::ReadCopiedRecords(Step last_step,
+                                                       const Segment& segment) const {
+  const Step first_step = GetSegmentStart(last_step);
+  const Bytes bytes = copies_.ReadCopy(last_step);
   std::vector<CommitRecord> records;
   for (ByteSpan input = bytes; !input.empty();) {
     const ByteSpan record_input = input;
     try {
       CommitRecord record = ConsumeCommitRecord(input, directory_.native());
-      const auto entry = segment.entries.find(record.step);
-      if (entry != segment.entries.end() && entry->second.record != record) return {};
-      if (entry == segment.entries.end() && record.step >= first_step &&
-          GetSegmentStart(record.step) == GetSegmentStart(step)) {
-        records.push_back(std::move(record));
-      }
+      if (record.step < first_step || record.step > last_step) continue;
+      if (segment.IsContradictedBy(record)) return {};
+      if (!segment.entries.contains(record.step)) records.push_back(std::move(record));
     } catch (const DamageError&) {
       input = FindStoredRecord(StoredRecordKind::kCommit, record_input.subspan(1));
     }
   }
+  if (!records.empty() && records.front().step == first_step && first_step > Step(1) &&
+      ReadSegmentFile(first_step - 1).IsContradictedBy(records.front())) {
+    return {};
+  }
   return records;
+}
+
+CommitLog::Segment CommitLog::ReadSegmentWithCopies(Step step) const {
+  Segment segment = ReadSegmentFile(step);
+  if (std::ssize(segment.entries) == kStepsPerSegment) return segment;
+  const std::vector<Step> copy_steps = copies_.ListCopies(step);
+  for (auto copy_step = copy_steps.rbegin(); copy_step != copy_steps.rend(); ++copy_step) {
+    if (segment.HasEveryStepUpTo(*copy_step)) break;
+    // A writer may have appended the copy's records since the file was read.
+    if (copy_step == copy_steps.rbegin() && !segment.is_unreadable) segment = ReadSegmentFile(step);
+    for (const CommitRecord& record : ReadCopiedRecords(*copy_step, segment)) {
+      segment.entries.emplace(record.step, Segment::Entry{record});
+      segment.has_copied_records = true;
+    }
+  }
+  return segment;
 }
 
 CommitLog::Segment CommitLog::ReadSegment(Step step) const {
   // Read first, because the writer removes the file once the segment has its records.
   const std::vector<CommitRecord> pending_records = ReadPendingRecords();
-  Segment segment = ReadSegmentFile(step);
-  for (const CommitRecord& record : ReadCopiedRecords(step, segment)) {
-    segment.entries.emplace(record.step, Segment::Entry{record});
-  }
+  Segment segment = ReadSegmentWithCopies(step);
   for (const CommitRecord& record : pending_records) {
     if (GetSegmentStart(record.step) != GetSegmentStart(step)) continue;
     segment.entries.emplace(record.step, Segment::Entry{record});
@@ -219,6 +245,14 @@ CommitLogScan CommitLog::Scan(Digest run_id, const std::function<void(CommitReco
       scan.damaged_paths.push_back(path);
       if (segment.is_unreadable) scan.unreadable_segments.insert(first_step);
     }
+    if (segment.has_copied_records) {
+      scan.incomplete_segments.insert(first_step);
+      // An older backup only shortens a file.
+      const auto& [step, first_entry] = *segment.entries.begin();
+      if (first_entry.end_offset == 0) {
+        report_damage(fmt::format("{} lacks step {}", path.string(), step), false);
+      }
+    }
     for (auto& [step, entry] : segment.entries) {
       scan.last_intact_step = step;
       if (!is_chained) continue;
@@ -254,15 +288,6 @@ std::vector<CommitRecord> CommitLog::Read(Step first_step, size_t count) const {
   return records;
 }
 
-Step CommitLog::FindIntactStep(Step first_step, Step end_step) const {
-  for (Step step = GetSegmentStart(first_step); step < end_step; step = step + kStepsPerSegment) {
-    const Segment segment = ReadSegment(step);
-    const auto entry = segment.entries.lower_bound(first_step);
-    if (entry != segment.entries.end()) return std::min(entry->first, end_step);
-  }
-  return end_step;
-}
-
 std::optional<CommitRecord> CommitLog::ReadLast() const {
   for (std::vector<Step> steps = ListSegments(); !steps.empty(); steps.pop_back()) {
     const Segment segment = ReadSegment(steps.back());
@@ -274,6 +299,10 @@ std::optional<CommitRecord> CommitLog::ReadLast() const {
 void CommitLog::CheckReadable() const {
   ReadFileIfPresent(file_system_, directory_ / kPendingName);
   for (const Step step : ListSegments()) ReadFileIfPresent(file_system_, GetSegmentPath(step));
+}
+
+bool CommitLog::IsInSegmentFile(Step step) const {
+  return ReadSegmentFile(step).entries.contains(step);
 }
 
 std::vector<CommitRecord> CommitLog::ReadIntact(Step first_step, Step last_step) const {
@@ -291,7 +320,7 @@ void CommitLog::Insert(std::span<const CommitRecord> records) {
   while (!records.empty()) {
     const std::span<const CommitRecord> part = ConsumeSegmentRecords(records);
     const std::filesystem::path path = GetSegmentPath(part.front().step);
-    Segment segment = ReadSegmentFile(part.front().step);
+    Segment segment = ReadSegmentWithCopies(part.front().step);
     const size_t stored_count = segment.entries.size();
     for (const CommitRecord& record : part) segment.entries.insert({record.step, {record}});
     if (segment.is_unreadable || segment.entries.size() == stored_count) continue;
@@ -299,6 +328,50 @@ void CommitLog::Insert(std::span<const CommitRecord> records) {
     ReplaceFile(file_system_, path,
                 [&](File& file) { file.Write(0, segment.EncodeUpTo(Step(INT64_MAX))); });
   }
+}
+
+void CommitLog::RepairCopies() {
+  std::map<Step, Step> copy_steps;  // The end of each segment's longest copy, by its first step.
+  for (const Step step : copies_.ListCopies()) copy_steps[GetSegmentStart(step)] = step;
+  for (const Step first_step : ListSegments()) {
+    try {
+      if (copy_steps.contains(first_step) &&
+          copies_.ReadCopy(copy_steps.at(first_step)) ==
+              ReadFileIfPresent(file_system_, GetSegmentPath(first_step))) {
+        continue;
+      }
+    } catch (const Error&) {
+      continue;  // The copy may be all that remains of the segment.
+    }
+    RewriteCopy(first_step, Step(INT64_MAX));
+  }
+}
+
+void CommitLog::RewriteCopy(Step step, Step last_step) try {
+  Segment segment = ReadSegmentWithCopies(step);
+  segment.entries.erase(segment.entries.upper_bound(last_step), segment.entries.end());
+  if (segment.is_unreadable || segment.entries.empty()) return;
+  const Step end_step = segment.entries.rbegin()->first;
+  const Bytes bytes = segment.EncodeUpTo(end_step);
+  if (copies_.ReadCopy(end_step) == bytes) return;
+  copies_.ReplaceCopies(copies_.ListCopies(step), end_step, bytes);
+} catch (const Error&) {
+  // No commit depends on the copy, and the next append or start tries again.
+}
+
+void CommitLog::ExtendCopy(std::span<const CommitRecord> records) {
+  const std::vector<Step> copy_steps = copies_.ListCopies(end_.step);
+  const Step previous_step = records.front().step - 1;
+  // The previous copy comes first, so that damage to the segment does not spread.
+  Bytes bytes;
+  if (!copy_steps.empty() && copy_steps.back() == previous_step) {
+    bytes = copies_.ReadCopy(previous_step);
+  }
+  std::ranges::copy(EncodeRecords(records), std::back_inserter(bytes));
+  if (bytes.size() != end_.segment_size_bytes || last_intact_step_ > end_.step) {
+    return RewriteCopy(end_.step, GetLastValidStep());
+  }
+  copies_.ReplaceCopies(copy_steps, end_.step, bytes);
 }
 
 void CommitLog::CopyToLostDirectory(const std::filesystem::path& path) {
@@ -330,10 +403,13 @@ void CommitLog::Recover(const CommitLogScan& scan) {
     file_system_.SyncDirectory(directory_);
     MergeRecords(ReadPendingRecords());
   }
-  if (end_.step > Step(0)) MergeRecords(ReadCopiedRecords(end_.step, ReadSegmentFile(end_.step)));
+  for (const Step first_step : scan.incomplete_segments) {
+    MergeRecords(ReadIntact(first_step, first_step + (kStepsPerSegment - 1)));
+  }
   LocateEnd();
   if (has_pending_file) file_system_.RemoveFile(directory_ / kPendingName);
   SyncEnd();
+  RepairCopies();
 }
 
 void CommitLog::LocateEnd() {
@@ -360,8 +436,7 @@ uint64_t CommitLog::MergeRecords(std::span<const CommitRecord> records) {
       throw UnreadableError("{}", segment.damage_report);
     }
     for (const CommitRecord& record : part) segment.entries[record.step] = {record};
-    // Later records stem from an append that failed.
-    const Bytes bytes = segment.EncodeUpTo(std::max({step, end_.step, last_intact_step_}));
+    const Bytes bytes = segment.EncodeUpTo(std::max(step, GetLastValidStep()));
     const bool is_end = end_.step > Step(0) && GetSegmentStart(step) == GetSegmentStart(end_.step);
     // After a failure, the size of the file is unknown.
     const bool had_damaged_end = std::exchange(has_damaged_end_, has_damaged_end_ || is_end);
@@ -395,6 +470,7 @@ void CommitLog::Restore(std::span<const CommitRecord> records) {
     }
   }
   MergeRecords(records);
+  while (!records.empty()) RewriteCopy(ConsumeSegmentRecords(records)[0].step, GetLastValidStep());
 }
 
 void CommitLog::SyncEnd() {
@@ -430,6 +506,7 @@ void CommitLog::DiscardSuffixIfContradicted(std::span<const CommitRecord> record
       CopyToLostDirectory(GetSegmentPath(first_step));
     }
   }
+  copies_.RemoveCopiesAfter(end_.step);
   last_intact_step_ = Step(0);
   SyncEnd();
 }
@@ -446,11 +523,7 @@ void CommitLog::Append(std::span<const CommitRecord> records, bool is_atomic) {
   while (!records.empty()) {
     const std::span<const CommitRecord> part = ConsumeSegmentRecords(records);
     AppendToSegment(part);
-    // The records after a gap are not known to continue the log yet.
-    if (last_intact_step_ > end_.step) continue;
-    SegmentCopies(file_system_, directory_)
-        .ReplaceCopy(GetSegmentPath(end_.step), part.front().step - 1, end_.step,
-                     EncodeRecords(part));
+    ExtendCopy(part);
   }
   // If it returns after a power loss, it only repeats records of the log.
   if (has_pending_file_) file_system_.RemoveFile(pending_path);

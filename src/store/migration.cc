@@ -60,6 +60,10 @@ class Migration {
         curve_names_.insert(name);
         PrepareDirectory(run.path / kTensorBoardDirectoryName);
       }
+      for (const fs::path& path :
+           ListFiles(run.path / kCheckpointDirectoryName, IsCheckpointName)) {
+        checkpoint_names_.insert(path.filename());
+      }
     }
 
     for (const RunStore& store : layout_.stores) {
@@ -207,18 +211,19 @@ class Migration {
         .Insert(CommitLog(file_system_, source).ReadIntact(Step(1), Step(INT64_MAX)));
   }
 
-  // Unlike SegmentCopies::ReplaceCopy, this is durable and reports errors, because a finished run
-  // has no later append that repeats it. As there, records after a gap get no copy.
+  // Unlike CommitLog::RepairCopies, this is durable and reports errors, because no later start
+  // repeats it for a finished or an earlier run. Records after a gap get no copy.
   void WriteSegmentCopies(const fs::path& run_directory) {
     const fs::path log_directory = run_directory / kCommitDirectoryName;
     const CommitLog log(file_system_, log_directory);
+    const SegmentCopies copies(file_system_, log_directory);
     for (Step first_step(1);; first_step = first_step + CommitLog::kStepsPerSegment) {
       const std::vector<CommitRecord> records = log.Read(first_step, CommitLog::kStepsPerSegment);
       if (records.empty()) return;
       const Step last_step = records.back().step;
-      const fs::path path = run_directory / "commit_copies" / fmt::format("{:012}.copy", last_step);
+      const fs::path path = copies.GetPath(last_step);
       PrepareDirectory(path.parent_path());
-      if (SegmentCopies(file_system_, log_directory).ReadCopy(last_step).empty()) {
+      if (copies.ReadCopy(last_step).empty()) {
         Bytes bytes;
         for (const CommitRecord& record : records) {
           AppendStoredRecord(StoredRecordKind::kCommit, Serialize(record), bytes);

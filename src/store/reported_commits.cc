@@ -1,5 +1,6 @@
 #include "store/reported_commits.h"
 
+#include <charconv>
 #include <nlohmann/json.hpp>
 #include <sstream>
 
@@ -20,6 +21,15 @@ std::string ReadCommitLines(FileSystem& file_system, const fs::path& directory, 
   return ReadTextIfPresent(file_system, reader.FindRunFile(kCommitsName)).value_or("");
 } catch (const Error&) {
   return "";
+}
+
+// The step is the first field, so a long file needs no JSON parser for its other lines.
+Step ParseLeadingStep(std::string_view line) {
+  const std::string_view value =
+      line.substr(std::min(line.find_first_of("0123456789"), line.size()));
+  int64_t step = 0;
+  std::from_chars(value.data(), value.data() + value.size(), step);
+  return Step(step);
 }
 
 }  // namespace
@@ -52,12 +62,15 @@ std::vector<ReportedCommit> ReadReportedCommits(const StoreReader& reader, int r
   if (steps.empty()) return commits;
   std::istringstream lines(
       ReadCommitLines(reader.file_system(), FindReportDirectory(reader), run_index));
-  Digest parent_digest;
-  for (std::string line; commits.size() < steps.size() && std::getline(lines, line);) {
+  for (std::string line, previous_line; commits.size() < steps.size() && std::getline(lines, line);
+       previous_line.swap(line)) {
+    if (!steps.contains(ParseLeadingStep(line))) continue;
     std::optional<ReportedCommit> commit = ParseReportedCommit(line);
     if (!commit) continue;
-    commit->record.parent_digest = std::exchange(parent_digest, commit->digest);
-    if (steps.contains(commit->record.step)) commits.push_back(*commit);
+    if (const auto parent = ParseReportedCommit(previous_line)) {
+      commit->record.parent_digest = parent->digest;
+    }
+    commits.push_back(*commit);
   }
   return commits;
 }

@@ -39,30 +39,6 @@ RunHistory ReadUnforkedHistory(FileSystem& file_system, const fs::path& director
   return {*run};
 }
 
-// Pins the stored steps that must outlast the forks of `history` which the directory lacks: all
-// before a legacy fork, as a migration does, and those that a fork from the archive abandons. The
-// forks' records must be written afterwards, so that a crash repeats the call.
-void PinStepsBeforeMissedForks(FileSystem& file_system, const fs::path& directory,
-                               const RunHistory& history) {
-  int first_missing_index = 0;
-  for (const RunDirectory& run : ListRunDirectories(file_system, directory)) {
-    if (run.has_record_file) first_missing_index = run.run_index + 1;
-  }
-  if (first_missing_index == 0) return;
-  const StoreReader reader(file_system, directory, history);
-  PinSet pins;
-  for (int fork_index = first_missing_index; fork_index < std::ssize(history); ++fork_index) {
-    const RunRecord& fork = history[fork_index];
-    if (!fork.is_legacy_fork && !fork.is_from_archive) continue;
-    for (const auto& [run_index, step, path] : reader.ListAllCheckpointFiles()) {
-      if (run_index < fork_index && (fork.is_legacy_fork || !IsInLine(history, run_index, step))) {
-        pins.insert({step.value(), run_index, kMigratedPinTag});
-      }
-    }
-  }
-  RetentionFiles(reader).AddPins(pins);
-}
-
 void IgnoreDamage(const std::function<void()>& check) try {
   check();
 } catch (const IncompatibilityError&) {
@@ -122,6 +98,27 @@ bool HasStoredRun(const fs::path& directory, FileSystem& file_system) {
                              &RunDirectory::has_record_file);
 }
 
+PinSet ListPinsBeforeMissedForks(FileSystem& file_system, const fs::path& directory,
+                                 const RunHistory& history) {
+  int first_missing_index = 0;
+  for (const RunDirectory& run : ListRunDirectories(file_system, directory)) {
+    if (run.has_record_file) first_missing_index = run.run_index + 1;
+  }
+  if (first_missing_index == 0) return {};
+  const StoreReader reader(file_system, directory, history);
+  PinSet pins;
+  for (int fork_index = first_missing_index; fork_index < std::ssize(history); ++fork_index) {
+    const RunRecord& fork = history[fork_index];
+    if (!fork.is_legacy_fork && !fork.is_from_archive) continue;
+    for (const auto& [run_index, step, path] : reader.ListAllCheckpointFiles()) {
+      if (run_index < fork_index && (fork.is_legacy_fork || !IsInLine(history, run_index, step))) {
+        pins.insert({step.value(), run_index, kMigratedPinTag});
+      }
+    }
+  }
+  return pins;
+}
+
 void RecordRunHistory(FileSystem& file_system, const fs::path& directory,
                       const RunHistory& history) {
   if (history.empty()) return;
@@ -142,8 +139,8 @@ void RecordRunHistory(FileSystem& file_system, const fs::path& directory,
                                run.path.string(), history[run.run_index].run_id.ToHex());
   }
   // A backup of an earlier release may be beside the runs' directories, and its migration writes
-  // the records.
-  PinStepsBeforeMissedForks(file_system, path, history);
+  // the records. The pins precede those, so that a crash repeats them.
+  RetentionFiles(file_system, path).AddPins(ListPinsBeforeMissedForks(file_system, path, history));
   MigrateDirectory(file_system, path, history);
   for (int index = 0; index < std::ssize(history); ++index) {
     if (!history[index].definition.empty()) WriteRunRecord(file_system, path, history, index);

@@ -9,6 +9,7 @@
 
 #include "config/run_history.h"
 #include "store/file_system.h"
+#include "store/pins.h"
 #include "store/run_record_file.h"
 
 namespace farpipe {
@@ -29,6 +30,12 @@ std::optional<RunRecord> ReadDescribedRun(const std::filesystem::path& directory
 // Whether `directory` has a record of a run, which may be damaged.
 bool HasStoredRun(const std::filesystem::path& directory,
                   FileSystem& file_system = GetPosixFileSystem());
+
+// Returns pins for the stored steps that must outlast the forks of `history` which the directory
+// lacks: all before a legacy fork, as a migration does, and those that a fork from the archive
+// abandons. RecordRunHistory writes them.
+PinSet ListPinsBeforeMissedForks(FileSystem& file_system, const std::filesystem::path& directory,
+                                 const RunHistory& history);
 
 // Commits the runs of `history` that the directory lacks, and repairs damaged records. It first
 // migrates a directory of an earlier release, so no other process may be writing to it; its store

@@ -7,38 +7,49 @@
 #include "store/files.h"
 
 namespace farpipe {
+namespace {
+
+std::string FormatCopyName(int64_t last_step) { return fmt::format("{:012}.copy", last_step); }
+
+}  // namespace
 
 std::filesystem::path SegmentCopies::GetPath(Step last_step) const {
-  return directory_ / fmt::format("{:012}.copy", last_step);
+  return directory_ / FormatCopyName(last_step.value());
 }
 
-std::vector<Step> SegmentCopies::ListCopies(Step step) const {
-  constexpr int64_t kStepsPerSegment = CommitLog::kStepsPerSegment;
+std::vector<Step> SegmentCopies::ReadDirectory() const {
   std::vector<Step> steps;
   for (const std::string& name : file_system_.ListDirectory(directory_)) {
     int64_t last_step = 0;
     std::from_chars(name.data(), name.data() + name.size(), last_step);
-    if (last_step >= 1 &&
-        (last_step - 1) / kStepsPerSegment == (step.value() - 1) / kStepsPerSegment &&
-        GetPath(Step(last_step)).filename() == name) {
-      steps.emplace_back(last_step);
-    }
+    if (last_step >= 1 && FormatCopyName(last_step) == name) steps.emplace_back(last_step);
   }
   std::ranges::sort(steps);
   return steps;
 }
 
-void SegmentCopies::ReplaceCopy(const std::filesystem::path& path, Step previous_step,
-                                Step last_step, ByteSpan appended_bytes) const try {
-  const std::vector<Step> other_steps = ListCopies(last_step);
-  // The previous copy comes first, so that damage to the segment does not spread.
-  Bytes bytes;
-  if (!other_steps.empty() && other_steps.back() == previous_step) bytes = ReadCopy(previous_step);
-  bytes.insert(bytes.end(), appended_bytes.begin(), appended_bytes.end());
-  if (const auto file = file_system_.OpenFile(path, OpenMode::kRead);
-      file->GetSize() != bytes.size()) {
-    bytes = ReadFilePrefix(*file, CommitLog::kMaxSegmentBytes);
-  }
+std::vector<Step> SegmentCopies::ListCopies() const try {
+  return ReadDirectory();
+} catch (const Error&) {
+  return {};
+}
+
+std::vector<Step> SegmentCopies::ListCopies(Step step) const {
+  std::vector<Step> steps = ListCopies();
+  std::erase_if(steps, [&](Step last_step) {
+    return CommitLog::GetSegmentStart(last_step) != CommitLog::GetSegmentStart(step);
+  });
+  return steps;
+}
+
+Bytes SegmentCopies::ReadCopy(Step last_step) const try {
+  return ReadFilePrefix(file_system_, GetPath(last_step), CommitLog::kMaxSegmentBytes);
+} catch (const Error&) {
+  return {};
+}
+
+void SegmentCopies::ReplaceCopies(const std::vector<Step>& other_steps, Step last_step,
+                                  ByteSpan bytes) const try {
   if (other_steps.empty()) file_system_.CreateDirectory(directory_);
   // A backup may share the file through a hard link.
   file_system_.RemoveFile(GetPath(last_step));
@@ -47,15 +58,14 @@ void SegmentCopies::ReplaceCopy(const std::filesystem::path& path, Step previous
     if (step != last_step) file_system_.RemoveFile(GetPath(step));
   }
 } catch (const Error&) {
-  // The previous copy remains, and the next append tries again.
+  // The previous copy remains, and the next append or start tries again.
 }
 
-Bytes SegmentCopies::ReadCopy(Step step) const try {
-  const std::vector<Step> steps = ListCopies(step);
-  if (steps.empty() || steps.back() < step) return {};
-  return ReadFilePrefix(file_system_, GetPath(steps.back()), CommitLog::kMaxSegmentBytes);
-} catch (const Error&) {
-  return {};
+void SegmentCopies::RemoveCopiesAfter(Step step) const {
+  for (const Step last_step : ReadDirectory()) {
+    if (last_step > step) file_system_.RemoveFile(GetPath(last_step));
+  }
+  if (file_system_.Exists(directory_)) file_system_.SyncDirectory(directory_);
 }
 
 }  // namespace farpipe

@@ -4,6 +4,7 @@
 #include <deque>
 
 #include "base/serialize.h"
+#include "store/commit_backup.h"
 #include "store/files.h"
 #include "store/run_directory.h"
 
@@ -53,23 +54,24 @@ Store::Store(FileSystem& file_system, const std::filesystem::path& directory, Di
 StoreContents Store::Open(size_t max_recent_commits, Step first_required_step) {
   is_open_ = false;
   pending_repair_ = nullptr;
+  unprepared_reader_.reset();
   lock_.reset();
-  CreateDurableDirectory(file_system_, reader_.GetDirectory());
+  if (!file_system_.Exists(reader_.GetDirectory())) {
+    CreateDurableDirectory(file_system_, reader_.GetDirectory());
+  }
   lock_ = file_system_.LockDirectory(reader_.GetDirectory());
 
   // These checks precede every change, so that a refused directory stays as it was.
   StoreContents contents;
   const bool has_metadata = VerifyMetadata(contents);
   if (!has_metadata) ReadFindings(reader_, run_id_, contents);
-  RecordRunHistory(file_system_, reader_.GetDirectory(), history_);
-  // The retention of an earlier run would delete the fork's origin.
-  for (const RunDirectory& run : ListRunDirectories(file_system_, reader_.GetDirectory())) {
-    if (run.run_index < std::ssize(history_)) continue;
-    throw Error("cannot continue run {}, because {} is a later fork",
-                history_.back().run_id.ToHex(), run.path.string());
+  try {
+    PrepareRunDirectory();
+  } catch (const FileError& error) {
+    CheckRunIsLast();
+    contents.write_error = error.what();
+    unprepared_reader_.emplace(reader_.IncludeLegacyStores());
   }
-  InheritCommits();
-  LinkRepeatedOrigins();
   std::deque<CommitRecord> recent_commits;
   std::vector<Digest>& digests = contents.earlier_state_digests;
   const auto evict_commits = [&](size_t max_count) {
@@ -89,19 +91,31 @@ StoreContents Store::Open(size_t max_recent_commits, Step first_required_step) {
     recent_commits.push_back(std::move(record));
     evict_commits(max_recent_commits);
   };
-  const CommitLogScan scan = commit_log_.Scan(run_id_, visit_record, first_required_step);
+  CommitLogScan scan = unprepared_reader_
+                           ? reader().ScanCommits(run_id_, visit_record, first_required_step)
+                           : commit_log_.Scan(run_id_, visit_record, first_required_step);
   contents.recent_commits.assign(recent_commits.begin(), recent_commits.end());
   if (!scan.damage_report.empty()) contents.damage_reports.push_back(scan.damage_report);
-  const std::vector<std::filesystem::path> damaged_paths =
-      ReadCheckpointHeaders(reader_.ListCheckpointPaths(), contents);
+  std::vector<std::filesystem::path> damaged_paths =
+      ReadCheckpointHeaders(reader().ListCheckpointPaths(), contents);
   // If nothing is readable, the disk has failed, perhaps only for a while.
   if (!scan.unreadable_segments.empty() && scan.last_intact_step == Step(0) && !has_metadata &&
       contents.checkpoints.empty()) {
     throw Error("{}", scan.damage_report);
   }
 
-  pending_repair_ = [this, damaged_paths, scan, has_metadata, metadata = contents.metadata] {
+  pending_repair_ = [this, damaged_paths, scan, has_metadata, first_required_step,
+                     metadata = contents.metadata]() mutable {
     RemoveTemporaryFiles();  // First, because it frees space.
+    if (unprepared_reader_) {
+      PrepareRunDirectory();
+      scan = commit_log_.Scan(
+          run_id_, [](const CommitRecord&) {}, first_required_step);
+      StoreContents ignored;
+      damaged_paths = ReadCheckpointHeaders(reader_.ListCheckpointPaths(), ignored);
+      unprepared_reader_.reset();
+    }
+    CreateDurableDirectory(file_system_, reader_.GetDirectory());
     for (const std::filesystem::path& path : damaged_paths) {
       if (file_system_.Exists(path)) MoveToLostDirectory(path);
     }
@@ -114,13 +128,29 @@ StoreContents Store::Open(size_t max_recent_commits, Step first_required_step) {
     if (!has_metadata) WriteMetadata(reader_.GetMetadataPath(), metadata);
   };
   try {
-    pending_repair_();
-    pending_repair_ = nullptr;
+    if (!unprepared_reader_) RunPendingRepair();
   } catch (const FileError& error) {
     contents.write_error = error.what();
   }
   is_open_ = true;
   return contents;
+}
+
+void Store::PrepareRunDirectory() {
+  RecordRunHistory(file_system_, reader_.GetDirectory(), history_);
+  CheckRunIsLast();
+  InheritCommits();
+  ImportCommitBackup();
+  LinkRepeatedOrigins();
+}
+
+// The retention of an earlier run would delete the fork's origin.
+void Store::CheckRunIsLast() const {
+  for (const RunDirectory& run : ListRunDirectories(file_system_, reader_.GetDirectory())) {
+    if (run.run_index < std::ssize(history_)) continue;
+    throw Error("cannot continue run {}, because {} is a later fork",
+                history_.back().run_id.ToHex(), run.path.string());
+  }
 }
 
 // A file's content is synced before it gets its final name, so only the names can be volatile.
@@ -151,6 +181,12 @@ void Store::InheritCommits() {
   } catch (const FileError&) {
     if (commit_log_.ReadLast().value_or(CommitRecord()).step < fork_step) throw;
   }
+}
+
+void Store::ImportCommitBackup() try {
+  commit_log_.Insert(ReadMissingCommitsFromBackup(reader_));
+} catch (const FileError&) {
+  // The run does not depend on records before the end of its log, and the next start tries again.
 }
 
 // A repeated rollback computes the states of the abandoned one again, so a fork's origin may have
@@ -213,12 +249,12 @@ std::vector<std::filesystem::path> Store::ReadCheckpointHeaders(
 void Store::VerifyCheckpoints(StoreContents& contents) {
   std::erase_if(contents.checkpoints, [&](const CheckpointHeader& header) {
     const auto read_state = [&] {
-      VerifyCheckpointFile(file_system_, reader_.GetCheckpointPath(header.entry.info), header);
+      VerifyCheckpointFile(file_system_, reader().GetCheckpointPath(header.entry.info), header);
     };
     const ReadResult result = ClassifyRead(read_state, contents.damage_reports);
     if (result == ReadResult::kDamaged) QuarantineCheckpoint(header.entry.info);
     if (result == ReadResult::kUnreadable) {
-      contents.unreadable_paths.push_back(reader_.GetCheckpointPath(header.entry.info));
+      contents.unreadable_paths.push_back(reader().GetCheckpointPath(header.entry.info));
     }
     return result != ReadResult::kIntact;
   });
@@ -226,14 +262,14 @@ void Store::VerifyCheckpoints(StoreContents& contents) {
 
 std::set<Step> Store::ListCheckpointSteps() const {
   std::set<Step> steps;
-  for (const std::filesystem::path& path : reader_.ListCheckpointPaths()) {
+  for (const std::filesystem::path& path : reader().ListCheckpointPaths()) {
     steps.insert(ParseCheckpointFileStep(path.filename().native()));
   }
   return steps;
 }
 
 void Store::RemoveTemporaryFiles() {
-  for (const RunStore& store : reader_.GetLayout()->stores) {
+  for (const RunStore& store : reader().GetLayout()->stores) {
     const std::filesystem::path directory = store.directory / kCheckpointDirectoryName;
     for (const std::string& name : file_system_.ListDirectory(directory)) {
       const std::optional<std::string_view> suffix = ParseCheckpointFileSuffix(name);
@@ -290,14 +326,15 @@ void Store::ReadCheckpointBlock(CheckpointReader& reader, uint64_t offset,
                    output);
 }
 
-SharedBytes Store::LoadCheckpoint(const StateInfo& info) { return reader_.LoadCheckpoint(info); }
+SharedBytes Store::LoadCheckpoint(const StateInfo& info) { return reader().LoadCheckpoint(info); }
 
 void Store::DeleteCheckpoint(const StateInfo& info, RunIndex run_index) {
   try {
     PrepareWrite();
   } catch (const FileError& error) {
     // The repair may need the space of this checkpoint.
-    if (error.error_number() != ENOSPC && error.error_number() != EDQUOT) throw;
+    const bool is_full = error.error_number() == ENOSPC || error.error_number() == EDQUOT;
+    if (!is_full || unprepared_reader_) throw;
   }
   const std::filesystem::path path = GetCheckpointPath(info, run_index);
   file_system_.RemoveFile(path);
@@ -324,15 +361,26 @@ void Store::AddRunCommits(int run_index, const std::vector<CommitRecord>& record
   PrepareWrite();
   const std::filesystem::path directory = reader_.SelectRun(run_index).GetCommitDirectory();
   RestoreDirectory(directory);
-  CommitLog(file_system_, directory, reader_.GetDirectory()).Insert(records);
+  CommitLog log(file_system_, directory, reader_.GetDirectory());
+  log.Insert(records);
+  log.RepairCopies();
 }
 
 std::vector<CommitRecord> Store::ReadCommits(Step first_step, size_t count) {
   CheckIsOpen();
-  if (pending_repair_) return commit_log_.Read(first_step, count);
+  if (pending_repair_) return reader().ReadCommits(first_step, count);
   // A failed append may have left records that are readable but not durable.
   const int64_t durable_count = std::max<int64_t>(commit_log_.GetLastStep() - first_step + 1, 0);
-  return commit_log_.Read(first_step, std::min<size_t>(count, durable_count));
+  return reader_.ReadCommits(first_step, std::min<size_t>(count, durable_count));
+}
+
+PinSet Store::ReadPins() const {
+  // First, because another thread may record the history, which writes these pins.
+  PinSet pins = unprepared_reader_
+                    ? ListPinsBeforeMissedForks(file_system_, reader_.GetDirectory(), history_)
+                    : PinSet();
+  pins.merge(GetRetentionFiles().ReadPins());
+  return pins;
 }
 
 void Store::SaveMetadata(ByteSpan metadata, bool has_findings) {
@@ -348,6 +396,10 @@ void Store::WriteMetadata(const std::filesystem::path& path, ByteSpan metadata) 
 
 void Store::PrepareWrite() {
   CheckIsOpen();
+  RunPendingRepair();
+}
+
+void Store::RunPendingRepair() {
   if (pending_repair_) pending_repair_();
   pending_repair_ = nullptr;
 }

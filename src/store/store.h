@@ -53,7 +53,8 @@ class Store {
   // belongs to another run or a newer format, and DirectoryInUseError if another process has opened
   // it. May be called again, for example after a disk failure.
   // The log continues after a gap only if the gap precedes `first_required_step`; see CommitLog.
-  // If the changes fail, as on a full or read-only disk, each write repeats them first.
+  // If the changes fail, as on a full or read-only disk, each write repeats them first. That
+  // includes a migration and the record of a fork: until then, the reads use the files as they are.
   StoreContents Open(size_t max_recent_commits, Step first_required_step = Step(1));
   // Returns the `checkpoints` at `paths` that are readable now, and the `unreadable_paths`.
   StoreContents RereadCheckpoints(const std::vector<std::filesystem::path>& paths) const;
@@ -78,6 +79,7 @@ class Store {
   bool HasCheckpointFile(const StateInfo& info, RunIndex run_index = {}) const {
     return file_system_.Exists(GetCheckpointPath(info, run_index));
   }
+  // Throws Error until the directory has recorded the run.
   void DeleteCheckpoint(const StateInfo& info, RunIndex run_index = {});
   // Moves a checkpoint that failed verification to lost/.
   void QuarantineCheckpoint(const StateInfo& info, RunIndex run_index = {});
@@ -96,16 +98,23 @@ class Store {
   void SetProgressHandler(std::function<void()> on_progress) {
     on_progress_ = std::move(on_progress);
   }
+  // Includes the pins that the changes of Open have yet to write.
+  PinSet ReadPins() const;
   const CommitLog& commit_log() const { return commit_log_; }
-  const StoreReader& reader() const { return reader_; }
-  RetentionFiles GetRetentionFiles() const { return RetentionFiles(reader_); }
+  // Valid until the next call that is not const.
+  const StoreReader& reader() const { return unprepared_reader_ ? *unprepared_reader_ : reader_; }
+  RetentionFiles GetRetentionFiles() const { return RetentionFiles(reader()); }
 
  private:
   std::filesystem::path GetCheckpointPath(const StateInfo& info, RunIndex run_index) const {
-    return reader_.SelectRun(run_index).GetCheckpointPath(info);
+    return reader().SelectRun(run_index).GetCheckpointPath(info);
   }
+  // Migrates the directory, records the history, and gives the run's directory what it inherits.
+  void PrepareRunDirectory();
+  void CheckRunIsLast() const;
   void CreateRunDirectories(int run_index);
   void InheritCommits();
+  void ImportCommitBackup();
   void LinkRepeatedOrigins();
   // Fills `contents.checkpoints` and the damage reports. Returns the paths of damaged files.
   std::vector<std::filesystem::path> ReadCheckpointHeaders(
@@ -116,6 +125,7 @@ class Store {
   void MoveToLostDirectory(const std::filesystem::path& path);
   void CheckIsOpen() const;
   void PrepareWrite();
+  void RunPendingRepair();
   // Creates a subdirectory again that was removed while in use.
   void RestoreDirectory(const std::filesystem::path& path);
   void WriteMetadata(const std::filesystem::path& path, ByteSpan metadata);
@@ -124,6 +134,8 @@ class Store {
   Digest run_id_;
   RunHistory history_;
   StoreReader reader_;
+  // Set while PrepareRunDirectory has failed. It also reads the layouts of earlier releases.
+  std::optional<StoreReader> unprepared_reader_;
   CommitLog commit_log_;
   std::unique_ptr<DirectoryLock> lock_;
   bool is_open_ = false;

@@ -26,8 +26,9 @@ void AddRunStores(const fs::path& directory, StoreLayout& layout) {
 }
 
 // A migration removes a name only after it has made the new one, so readers try the old one first.
-StoreLayout ReadStoreLayout(FileSystem& file_system, const fs::path& directory) {
-  StoreLayout layout{ReadRunHistory(directory, file_system)};
+StoreLayout ReadStoreLayout(FileSystem& file_system, const fs::path& directory,
+                            RunHistory history) {
+  StoreLayout layout{std::move(history)};
   if (HasLegacyFiles(file_system, directory)) {
     layout.stores = ReadLegacyLayout(file_system, directory, layout.history).stores;
     // A fork of an earlier release may have completed since the history was read.
@@ -80,9 +81,17 @@ StoreReader StoreReader::SelectRun(std::optional<int> run_index) const {
   return reader;
 }
 
+StoreReader StoreReader::IncludeLegacyStores() const {
+  StoreReader reader = SelectRun();
+  reader.layout_ = std::make_shared<const StoreLayout>(
+      ReadStoreLayout(file_system_, directory_, reader.layout_->history));
+  return reader;
+}
+
 std::shared_ptr<const StoreLayout> StoreReader::GetLayout() const {
   if (layout_) return layout_;
-  return std::make_shared<const StoreLayout>(ReadStoreLayout(file_system_, directory_));
+  return std::make_shared<const StoreLayout>(
+      ReadStoreLayout(file_system_, directory_, ReadRunHistory(directory_, file_system_)));
 }
 
 int StoreReader::GetRunIndex() const { return SelectRun().run_index_; }
@@ -196,14 +205,29 @@ std::vector<CommitRecord> StoreReader::ReadIntactCommits(Step first_step, Step l
   return records;
 }
 
-CommitLogScan StoreReader::ScanCommits(
-    Digest run_id, const std::function<void(CommitRecord)>& visit_record) const {
+Step StoreReader::FindIntactStep(Step first_step, Step end_step) const {
+  for (Step step = first_step; step < end_step;) {
+    const Step next_step =
+        std::min(CommitLog::GetSegmentStart(step) + CommitLog::kStepsPerSegment, end_step);
+    const std::vector<CommitRecord> records = ReadIntactCommits(step, next_step - 1);
+    if (!records.empty()) return records.front().step;
+    step = next_step;
+  }
+  return end_step;
+}
+
+CommitLogScan StoreReader::ScanCommits(Digest run_id,
+                                       const std::function<void(CommitRecord)>& visit_record,
+                                       Step first_required_step) const {
   const auto found = FindLastCommit();
   const SharedLog shared =
       found ? found->first : SharedLog{CommitLog(file_system_, GetCommitDirectory()), kMaxStep};
-  return shared.log.Scan(run_id, [&](CommitRecord record) {
-    if (record.step <= shared.last_step) visit_record(std::move(record));
-  });
+  return shared.log.Scan(
+      run_id,
+      [&](CommitRecord record) {
+        if (record.step <= shared.last_step) visit_record(std::move(record));
+      },
+      first_required_step);
 }
 
 fs::path StoreReader::FindRunFile(const std::string& name) const {

@@ -62,6 +62,9 @@ class StoreReader {
   // Returns a reader that keeps the present history, and reads the lineage of the run at
   // `run_index`: by default of the run that this one reads.
   StoreReader SelectRun(std::optional<int> run_index = std::nullopt) const;
+  // Returns a reader that keeps the present history, and also reads the stores of an earlier
+  // release that the directory has now. The directory need not have recorded that history.
+  StoreReader IncludeLegacyStores() const;
   std::shared_ptr<const StoreLayout> GetLayout() const;
   int GetRunIndex() const;
 
@@ -87,9 +90,11 @@ class StoreReader {
   std::optional<CommitRecord> ReadLastCommit() const;
   // Returns the intact records from `first_step` to `last_step` in the logs, with gaps.
   std::vector<CommitRecord> ReadIntactCommits(Step first_step, Step last_step) const;
+  // Returns the first step from `first_step` on whose record is intact, or else `end_step`.
+  Step FindIntactStep(Step first_step, Step end_step) const;
   // CommitLog::Scan of the log that has most of the lineage. Visits no record of another one.
-  CommitLogScan ScanCommits(Digest run_id,
-                            const std::function<void(CommitRecord)>& visit_record) const;
+  CommitLogScan ScanCommits(Digest run_id, const std::function<void(CommitRecord)>& visit_record,
+                            Step first_required_step = Step(1)) const;
 
   FileSystem& file_system() const { return file_system_; }
 

@@ -10,7 +10,6 @@
 #include "base/text_file.h"
 #include "base/wall_clock.h"
 #include "stage/attention_scores.h"
-#include "store/commit_backup.h"
 #include "store/report_views.h"
 #include "store/reported_commits.h"
 #include "store/run_directory.h"
@@ -48,8 +47,7 @@ RunReport::RunReport(std::filesystem::path output_directory, Config config, Dige
       progress_line_(config_.definition),
       tensorboard_(directory_ / kTensorBoardDirectoryName, config_.GetRunIndex()),
       commits_files_{ReportFile(run_directory_ / kCommitsName),
-                     ReportFile(directory_ / kCommitsName)},
-      commit_backup_file_(directory_ / kCommitBackupName) {
+                     ReportFile(directory_ / kCommitsName)} {
   if (directory_.empty()) throw Error("--output must name a directory, but is empty");
   // RecordRunHistory compares the runs of a forked history.
   if (!config_.history.empty()) return;
@@ -166,7 +164,6 @@ bool RunReport::AppendCommit(const CommitRecord& record) {
                {"loss", record.loss},
                {"time", GetUnixSeconds()}};
   if (record.validation_loss) line["validation_loss"] = *record.validation_loss;
-  commit_backup_file_.Append(AsText(EncodeCommitBackupEntry(record)));
   for (ReportFile& file : commits_files_) {
     file.Append(line.dump() + "\n");
     if (requires_commit_writes_) file.Flush();

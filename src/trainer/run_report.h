@@ -82,7 +82,6 @@ class RunReport {
   ProgressLine progress_line_;
   TensorBoardWriter tensorboard_;
   std::array<ReportFile, 2> commits_files_;  // In `run_directory_` and in `directory_`.
-  ReportFile commit_backup_file_;
   bool requires_commit_writes_ = false;
   std::map<Stage, Step> metrics_steps_;
   CreepDetector creep_detector_{FindLastDataChange(config_.history)};

@@ -13,7 +13,6 @@
 #include "fork/run_selection.h"
 #include "fork/stored_mixtures.h"
 #include "store/abandoned_retention.h"
-#include "store/commit_backup.h"
 #include "store/free_space.h"
 #include "store/read_retry.h"
 #include "store/reported_commits.h"
@@ -240,12 +239,9 @@ class Trainer {
     });
   }
 
-  // Restores the records of those `missing_steps` that are in the backup or have intact
-  // checkpoints, and returns the others.
+  // Restores the records of those `missing_steps` that have intact checkpoints, and returns the
+  // others.
   std::set<Step> RestoreLostRecords(std::set<Step> missing_steps) {
-    for (const CommitRecord& record : RestoreCommitsFromBackup(store_, missing_steps)) {
-      missing_steps.erase(record.step);
-    }
     for (const ReportedCommit& commit :
          ReadReportedCommits(store_.reader(), config_.GetRunIndex(), missing_steps)) {
       if (!checkpoints_.contains(commit.record.step)) continue;

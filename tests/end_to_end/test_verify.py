@@ -153,7 +153,8 @@ def test_the_events_of_an_earlier_run_are_audited(run, tmp_path):
         assert f"violation: {promise}" in results[1].stdout
 
     # Missing evidence of abandoned steps is no violation.
-    for path in run.output_directory.glob("workers/*/runs/0-*/commits"):
-        shutil.rmtree(path)
+    for name in ["commits", "commit_copies"]:
+        for path in run.output_directory.glob(f"workers/*/runs/0-*/{name}"):
+            shutil.rmtree(path)
     result = check_success(run_farpipe("verify", run.output_directory))
     assert "note: run 0: the commit logs end at step 20" in result.stdout

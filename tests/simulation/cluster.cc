@@ -165,6 +165,12 @@ void Cluster::DamageFile(Machine& machine) {
   if (world_.random.DrawBool(0.5)) content.resize(offset);
   RecordMachineFault(machine, fmt::format("{} damaged at byte {}", path, offset));
   machine.disk.SetFileContent(path, content);
+  // Only a record that its copy has lost too leaves a gap in the log.
+  if (path.ends_with(".log") && offset % 2 == 0) {
+    for (const auto& file : image) {
+      if (file.first.ends_with(".copy")) machine.disk.SetFileContent(file.first, {});
+    }
+  }
   // With every record of its forks damaged, a worker asks its operator for help.
   if (!ReadRecordedRun(machine)) return ReplaceDisk(machine, {});
   CheckReplacedDisk(machine);

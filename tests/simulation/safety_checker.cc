@@ -163,15 +163,18 @@ void SafetyChecker::OnDiskChanged(Machine& machine) {
 
 // A fork takes its log from the directory of an earlier run.
 void SafetyChecker::RecordLogDamage(Machine& machine) {
+  // Without commit_copies/, which would hide the damage of the files that ReadDurableLog reads.
+  FakeFileSystem::Image image = machine.disk.GetImage();
+  std::erase_if(image,
+                [](const auto& file) { return file.first.find("/commits/") == std::string::npos; });
+  FakeFileSystem log_files;
+  log_files.RestoreImage(image);
   std::set<std::filesystem::path> directories;
-  for (const auto& [path, content] : machine.disk.GetImage()) {
-    if (path.ends_with(".log")) {
-      directories.insert(std::filesystem::path(path).parent_path().parent_path());
-    }
+  for (const auto& [path, content] : image) {
+    if (path.ends_with(".log")) directories.insert(std::filesystem::path(path).parent_path());
   }
   for (const std::filesystem::path& directory : directories) {
-    // A writer's view, because a reader's would fill the damage from commit_copies/.
-    const CommitLog log(machine.disk, directory / "commits", kStateDirectory);
+    const CommitLog log(log_files, directory);
     const Step last_step = log.ReadLast().value_or(CommitRecord()).step;
     for (Step step(1); step < last_step; ++step) {
       step = step + std::ssize(log.Read(step, SIZE_MAX));

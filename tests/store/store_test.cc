@@ -163,7 +163,6 @@ void RemoveSegmentCopies(FakeFileSystem& file_system) {
 
 TEST_F(StoreTest, ReadersTakeEveryDamagedOrMissingRecordFromTheCopy) {
   VisitDamagedVersions(GetRunPath("commits/000000000001.log"), [&] {
-    if (file_system_.GetImage().at(GetRunPath("commits/000000000001.log")).empty()) return;
     EXPECT_EQ(reader_.ReadCommits(Step(1)), commits_);
     EXPECT_EQ(reader_.ReadLastCommit(), commits_.back());
   });

@@ -1,6 +1,6 @@
 #include "protocol/storage/log_repairer.h"
 
-#include "store/commit_backup.h"
+#include "store/store.h"
 
 namespace farpipe {
 namespace {
@@ -20,7 +20,7 @@ void LogRepairer::DetectGap(Step first_step, Step end_step) {
   disk_.Submit(
       [this, first_step, end_step](Store& store) -> Completion {
         return [this, first_step, directory = store.reader().GetCommitDirectory(),
-                intact_step = store.commit_log().FindIntactStep(first_step, end_step)] {
+                intact_step = store.reader().FindIntactStep(first_step, end_step)] {
           is_detecting_ = false;
           if (intact_step == first_step) return;
           for (Step step = first_step; step < intact_step; ++step) AddMissingStep(step);
@@ -43,8 +43,7 @@ void LogRepairer::RereadGaps() {
   }
   is_restoring_ = true;
   disk_.Submit(
-      [this, step_counts, steps = missing_steps_](Store& store) -> Completion {
-        RestoreCommitsFromBackup(store, steps);
+      [this, step_counts](Store& store) -> Completion {
         std::vector<CommitRecord> records;
         for (const auto& [first_step, count] : step_counts) {
           std::ranges::move(store.ReadCommits(first_step, count), std::back_inserter(records));
@@ -90,7 +89,7 @@ void LogRepairer::OnRecords(const std::vector<CommitRecord>& records) {
 
 void LogRepairer::RequestRecords() {
   if (missing_steps_.empty() || is_restoring_ || context_.now < next_request_time_) return;
-  if (!std::exchange(has_read_backup_, true)) return RereadGaps();
+  if (!std::exchange(has_reread_gaps_, true)) return RereadGaps();
   const auto& peers = overlay_.ListFloodPeers();
   const auto step = missing_steps_.lower_bound(next_step_);
   if (step != missing_steps_.end() && peer_index_ < peers.size()) {

@@ -8,8 +8,8 @@
 
 namespace farpipe {
 
-// Fills the gaps that damage has left in the local commit log, from neighbours and from the local
-// backup, in the background. Nothing waits for it, because every copy of a record may be lost.
+// Fills the gaps that damage has left in the local commit log and its copies, from neighbours, in
+// the background. Nothing waits for it, because every copy of a record may be lost.
 class LogRepairer {
  public:
   // `on_repaired` receives each record that the log has again.
@@ -26,7 +26,7 @@ class LogRepairer {
   void RequestRecords();
 
  private:
-  // Ends the gaps that the local backup fills, or that a transient read error has caused.
+  // Ends the gaps that a transient read error has caused.
   void RereadGaps();
   void FinishRepair(const std::vector<CommitRecord>& records);
 
@@ -37,7 +37,7 @@ class LogRepairer {
   std::set<Step> missing_steps_;
   bool is_restoring_ = false;
   bool is_detecting_ = false;
-  bool has_read_backup_ = false;
+  bool has_reread_gaps_ = false;
   // A pass asks each neighbour in turn for each gap.
   size_t peer_index_ = 0;
   Step next_step_;

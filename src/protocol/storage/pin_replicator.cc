@@ -13,7 +13,7 @@ constexpr size_t kMaxPinsPerJob = 8;
 }  // namespace
 
 Completion PinReplicator::LoadPins(Store& store) try {
-  return [this, pins = store.GetRetentionFiles().ReadPins()] {
+  return [this, pins = store.ReadPins()] {
     stored_pins_ = pins;
     context_.pins.Merge(pins);
     context_.pins.MarkLoaded();

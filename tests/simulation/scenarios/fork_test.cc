@@ -175,6 +175,7 @@ TEST_F(ForkTest, ALogThatWasDamagedBeforeAForkIsRepairedAfterIt) {
   FakeFileSystem::Image image = machine.disk.GetImage();
   image.at(StoreReader(machine.disk, kStateDirectory).GetCommitDirectory() / "000000000001.log")
       .at(200) ^= 1;
+  std::erase_if(image, [](const auto& file) { return file.first.ends_with(".copy"); });
   // The fork's log is the first thing that the worker builds from the damaged one.
   cluster.ReplaceDisk(machine, image);
   cluster.StartWorker(machine);
