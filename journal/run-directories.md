@@ -76,7 +76,7 @@ in the order of creation, and the last run is the current one. A repeated rollba
 | `record.json` | `format_version` (2), `run_index`, `run_id`, `previous_run_id` (of INDEX - 1), `parent_index`, `fork_step`, the data's digest, paths and sources, the definition, `is_side_branch` if `fork --output` made it, `is_legacy_fork` if release 0.3.1 or earlier did, `is_from_archive` if this copy came from the archive, and a checksum. Writing it commits a fork. It never changes, except that a field which was unknown is filled in |
 | `record.backup.json` | A copy. A start repairs either from the other, and both from a peer, from another directory of the output, or from a checkpoint's definition |
 | `commits/FIRST_STEP.log` | The commit log from step 1: one record per step, 256 steps per file. A fork's first start copies the steps that it inherits |
-| `commit_copies/LAST_STEP.copy` | An unsynced, immutable copy of each file of the log. It supplies the records that an older backup has overwritten, and readers also take damaged records from it |
+| `commit_copies/LAST_STEP.copy` | An unsynced, immutable copy of each file of the log. It supplies the records that the file lacks, and each start repairs either from the other |
 | `commits/pending` | The records of an append of several steps, until it is complete. They count as part of the log |
 | `checkpoints/stepN-stageS-DIGEST.checkpoint` | One record, zero padding, then the state's canonical encoding. A step is in the directory of the run that computed it |
 | `finished` | Written at the end of the run, one per line: the run ID, the number of final checkpoints in this directory followed by the steps that could not be mirrored and, after `pins`, the names of the pins that were checked, and the sites that hold the final step. Release 0.3.0 wrote only the ID |
@@ -106,4 +106,4 @@ Every command reads these layouts. The first accepted start or `fork` migrates a
 3. It removes the old names. Files that it does not know stay where they are.
 
 Each step can be repeated after a crash. A directory of an earlier release that mixes files from before and after a fork is refused,
-because its paths do not say which run a file belongs to.
+because its paths do not say which run a file belongs to. If `runs/` has that fork too, the mixed files are ignored, and a start moves them to `lost/`.

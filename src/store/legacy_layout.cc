@@ -6,6 +6,7 @@
 
 #include "config/run_definition.h"
 #include "store/files.h"
+#include "store/legacy_mixture_check.h"
 #include "store/run_record_file.h"
 #include "store/state_directories.h"
 #include "store/stored_record.h"
@@ -224,7 +225,10 @@ LegacyLayout ReadLegacyLayout(FileSystem& file_system, const fs::path& directory
     layout.last_run_index = GetCurrentRunIndex(history);
   }
   try {
-    layout.top_level_index = GetCurrentRunIndex(ReadLegacySwitchedForks(file_system, directory));
+    const RunHistory forks = ReadLegacySwitchedForks(file_system, directory);
+    if (!HasSupersededMixture(file_system, directory, forks)) {
+      layout.top_level_index = GetCurrentRunIndex(forks);
+    }
   } catch (const DamageError&) {
     layout.top_level_index = InferTopLevelIndex(file_system, directory, history);
   }

@@ -17,14 +17,42 @@ fs::path GetParentDirectory(const fs::path& directory, int run_index) {
   return directory / kLegacyParentsName / std::to_string(run_index);
 }
 
-// A backup of an earlier fork replaces forks.json, but leaves the later fork's other files.
-bool HasLaterFork(FileSystem& file_system, const fs::path& directory, const RunHistory& history) {
+// Returns the index of the last run whose files may be at the top level. A backup of an earlier
+// fork replaces forks.json, but leaves the later fork's other files.
+int FindLastWritingRun(FileSystem& file_system, const fs::path& directory,
+                       const RunHistory& history) {
   const int run_index = GetCurrentRunIndex(history);
-  for (const auto& [index, name] : ListLegacyMarkers(file_system, directory)) {
-    if (index > run_index || !name.ends_with(history[index].run_id.ToHex())) return true;
-  }
   // Release 0.3.0 and earlier wrote no marker. Only a later switch archives the current run.
-  return FindLegacyRun(file_system, GetParentDirectory(directory, run_index), history) == run_index;
+  const bool is_archived =
+      FindLegacyRun(file_system, GetParentDirectory(directory, run_index), history) == run_index;
+  const auto markers = ListLegacyMarkers(file_system, directory);
+  return std::max(is_archived ? run_index + 1 : run_index,
+                  markers.empty() ? 0 : markers.rbegin()->first);
+}
+
+bool HasOtherFork(FileSystem& file_system, const fs::path& directory, const RunHistory& history) {
+  return FindLastWritingRun(file_system, directory, history) > GetCurrentRunIndex(history) ||
+         std::ranges::any_of(ListLegacyMarkers(file_system, directory), [&](const auto& marker) {
+           const auto& [index, name] = marker;
+           return index >= std::ssize(history) || !name.ends_with(history[index].run_id.ToHex());
+         });
+}
+
+// A migration writes the records last, so runs/ then has all that the top level had.
+bool HasMigratedRuns(FileSystem& file_system, const fs::path& directory,
+                     const RunHistory& history) {
+  const int last_index = FindLastWritingRun(file_system, directory, history);
+  return std::ranges::any_of(ListRunDirectories(file_system, directory), [&](const auto& run) {
+    return run.run_index == last_index && run.has_record_file;
+  });
+}
+
+bool IsMigratedRecord(FileSystem& file_system, const fs::path& directory, const RunHistory& history,
+                      const CommitRecord& record) {
+  const fs::path run_directory =
+      GetRunDirectory(directory, GetCurrentRunIndex(history), history.back().run_id);
+  return CommitLog(file_system, run_directory / kCommitDirectoryName).Read(record.step, 1) ==
+         std::vector{record};
 }
 
 // Whether a checkpoint that the log commits from `first_step` on is that of an earlier run.
@@ -52,12 +80,16 @@ bool HasAbandonedState(FileSystem& file_system, const fs::path& directory,
 
 // Whether a run that the history has abandoned computed the segment from `first_step`.
 bool IsSegmentAbandoned(FileSystem& file_system, const fs::path& directory,
-                        const RunHistory& history, Step first_step) {
+                        const RunHistory& history, Step first_step, bool is_migrated) {
   const CommitLog log(file_system, directory / kCommitDirectoryName);
   const std::vector<CommitRecord> records = log.Read(first_step, 1);
   const std::vector<CommitRecord> previous = log.Read(first_step - 1, 1);
   if (records.empty()) return false;
-  if (!previous.empty()) return ComputeCommitDigest(previous[0]) != records[0].parent_digest;
+  if (!previous.empty() && ComputeCommitDigest(previous[0]) != records[0].parent_digest)
+    return true;
+  // The abandoned run continues the fork's origin too.
+  if (!previous.empty() && previous[0].step > history.back().fork_step) return false;
+  if (is_migrated) return !IsMigratedRecord(file_system, directory, history, records[0]);
   // Damage can also leave a gap, so only other evidence decides.
   for (int index = 0; index < GetCurrentRunIndex(history); ++index) {
     // A repeated fork has the ID of the abandoned one, and computes the same records.
@@ -78,22 +110,22 @@ bool IsSegmentAbandoned(FileSystem& file_system, const fs::path& directory,
 
 // Returns an empty string if the files are those of the last run of `history`.
 std::string DescribeForeignFiles(FileSystem& file_system, const fs::path& directory,
-                                 const RunHistory& history) {
+                                 const RunHistory& history, bool is_migrated) {
   // A switch moves the description of the earlier run away, so only a restore brings it back.
   if (const std::optional<int> index = FindLegacyRun(file_system, directory, history);
       index && *index != GetCurrentRunIndex(history)) {
     return fmt::format("other files belong to the earlier run {}", history[*index].run_id.ToHex());
   }
-  if (HasLaterFork(file_system, directory, history)) {
+  if (HasOtherFork(file_system, directory, history)) {
     return "other files belong to a fork that it does not list";
   }
   // A backup that is updated without deletions keeps the later segments of an abandoned run.
   const auto last = CommitLog(file_system, directory / kCommitDirectoryName).ReadLast();
-  if (!last) return "";
-  for (Step step = last->step - (last->step.value() - 1) % CommitLog::kStepsPerSegment;
+  if (!last || (is_migrated && IsMigratedRecord(file_system, directory, history, *last))) return "";
+  for (Step step = CommitLog::GetSegmentStart(last->step);
        step > std::max(history.back().fork_step, Step(1));
        step = step - CommitLog::kStepsPerSegment) {
-    if (IsSegmentAbandoned(file_system, directory, history, step)) {
+    if (IsSegmentAbandoned(file_system, directory, history, step, is_migrated)) {
       return fmt::format("its commits from step {} belong to an earlier run", step);
     }
   }
@@ -104,14 +136,14 @@ std::string DescribeForeignFiles(FileSystem& file_system, const fs::path& direct
 
 void CheckLegacyFilesAreNotMixed(FileSystem& file_system, const fs::path& directory) try {
   const RunHistory history = ReadLegacySwitchedForks(file_system, directory);
-  if (history.size() < 2) return;
-  const std::string description = DescribeForeignFiles(file_system, directory, history);
+  if (history.size() < 2 || HasMigratedRuns(file_system, directory, history)) return;
+  const std::string description =
+      DescribeForeignFiles(file_system, directory, history, /*is_migrated=*/false);
   // Read last, because a switch or a migration may have begun meanwhile. A migration writes its
   // records only after this check.
   if (description.empty() || file_system.Exists(directory / kLegacyPendingForksName) ||
       !HasSameRuns(ReadLegacySwitchedForks(file_system, directory), history) ||
-      std::ranges::any_of(ListRunDirectories(file_system, directory),
-                          &RunDirectory::has_record_file)) {
+      HasMigratedRuns(file_system, directory, history)) {
     return;
   }
   throw IncompatibilityError(
@@ -120,6 +152,14 @@ void CheckLegacyFilesAreNotMixed(FileSystem& file_system, const fs::path& direct
       directory.string(), kLegacyForksName, history.back().run_id.ToHex(), description);
 } catch (const DamageError&) {
   // The migration repairs or reports damage.
+}
+
+bool HasSupersededMixture(FileSystem& file_system, const fs::path& directory,
+                          const RunHistory& history) try {
+  return history.size() >= 2 && HasMigratedRuns(file_system, directory, history) &&
+         !DescribeForeignFiles(file_system, directory, history, /*is_migrated=*/true).empty();
+} catch (const DamageError&) {
+  return false;
 }
 
 }  // namespace farpipe
