@@ -62,7 +62,8 @@ Opening still verifies the whole chain, one segment in memory at a time.
 | `events.jsonl`, `events.1.jsonl` to `events.3.jsonl` | The event log, newest file first |
 | `legacy_event_run` | Written by a migration: the index of the run to which that log's lines without `run` belong, or -1 if it is unknown. Without it, they belong to run 0 |
 
-A worker holds an `flock` on the directory, and a shared one on `checkpoints/` while it deletes a checkpoint. Other files in it are left alone.
+A worker locks the directory. `train` locks `checkpoints/` while it deletes, and `pin` while it pins. Each lock is an `flock` and one byte of `lock`
+([M414](bug-M414-mismatches-with-linux.md)). Other files in it are left alone.
 
 A digest is `[high, low]`. The padding (under 4,096 bytes, for states of 1 MiB or more) aligns the state for direct I/O.
 
@@ -76,8 +77,8 @@ start, a worker deletes all `.tmp` files and verifies the others.
 | A checkpoint that cannot be read (I/O error) | Keeps the file, and uses it again once it can be verified |
 | An incomplete last commit record | Cuts it off |
 | An I/O error in the commit log or the metadata | Reads again for 10 s, and then treats it as damage. An unreadable segment stays in `commits/` until its steps are written again |
-| Other damage to the commit log | Copies or links the file to `lost/`, and continues at the last intact record. A worker fetches the gap from its peers in the background. Workers and `train` also fill it from `commits.backup`. If no log or backup has a record, a new `commits.jsonl` ends before it, and `export`, `evaluate` and forks rebuild it from an older `commits.jsonl` and the checkpoints. `train` writes it back, and computes up to 100 steps again for a record without checkpoints |
-| A full or read-only disk, or another write error | Reports a disk error, and serves the checkpoints and the log |
+| Other damage to the commit log | Copies or links the file to `lost/`, and writes it again from `commit_copies/` ([M410](bug-M410-lost-log-file-hides-commits.md)). If the copy lacks a record too, it continues at the last intact one, and a worker fetches the gap from its peers in the background. If no log has a record, a new `commits.jsonl` ends before it, and `export`, `evaluate` and forks rebuild it from an older `commits.jsonl` and the checkpoints. `train` writes it back, and computes up to 100 steps again for a record without checkpoints |
+| A full or read-only disk, or another write error | Reports a disk error, and serves the checkpoints and the log, also if the directory is not migrated or has not recorded the fork |
 | A file with any other name | Ignores it. Only the user deletes such files, and those in `lost/` |
 | Damaged or unreadable metadata | Starts with `audit_findings`, or else with none |
 | A damaged top-level report, or a damaged digest in the last line of a run's `commits.jsonl` | Writes it again |

@@ -55,8 +55,14 @@ void WriteTextFile(const std::filesystem::path& path, std::string_view text) {
 
 void WriteFileParts(const std::filesystem::path& path, std::span<const std::string_view> parts) {
   const std::filesystem::path temporary_path = path.string() + ".tmp";
-  WriteFileInPlace(temporary_path, parts);
-  if (std::rename(temporary_path.c_str(), path.c_str()) != 0) ThrowFileError("write", path);
+  try {
+    WriteFileInPlace(temporary_path, parts);
+    if (std::rename(temporary_path.c_str(), path.c_str()) != 0) ThrowFileError("write", path);
+  } catch (const Error&) {
+    // On a full disk, the partial file would take the space that the commit log needs.
+    unlink(temporary_path.c_str());
+    throw;
+  }
 }
 
 void WriteFileInPlace(const std::filesystem::path& path, std::span<const std::string_view> parts) {

@@ -88,25 +88,25 @@ InputRecord ReadStoredInputs(const fs::path& directory, InputKind kind) {
 
 void WriteInputRecord(const fs::path& directory, const InputRecord& record) try {
   const fs::path input_directory = GetInputDirectory(directory);
-  if (fs::create_directory(input_directory)) {
-    DenyOtherUsers(input_directory);  // A trained vocabulary holds words of the data.
-    ReadOnlyFile(directory).SyncContent();
-  }
-  bool has_changed = false;
+  // A trained vocabulary holds words of the data.
+  if (fs::create_directory(input_directory)) DenyOtherUsers(input_directory);
+  // These two syncs depend on no change, because an earlier call may have made it and failed to
+  // sync.
+  ReadOnlyFile(directory).SyncContent();
   for (const auto& [digest, content] : record.objects) {
     if (ReadInputObject(directory, digest)) continue;
     WriteTextFile(GetInputObjectPath(directory, digest), content);
-    has_changed = true;
   }
   // After a power loss, no reference may outlast the only copy of its object.
-  if (std::exchange(has_changed, false)) ReadOnlyFile(input_directory).SyncContent();
+  ReadOnlyFile(input_directory).SyncContent();
+  bool has_new_reference = false;
   for (const InputReference& reference : record.references) {
     const fs::path path = input_directory / FormatReference(reference);
     if (fs::exists(path)) continue;
     AppendTextFile(path, "");
-    has_changed = true;
+    has_new_reference = true;
   }
-  if (has_changed) ReadOnlyFile(input_directory).SyncContent();
+  if (has_new_reference) ReadOnlyFile(input_directory).SyncContent();
 } catch (const fs::filesystem_error& error) {
   throw Error("cannot write {}: {}", error.path1().string(), error.code().message());
 }

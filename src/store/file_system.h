@@ -94,6 +94,13 @@ class FileSystem {
   virtual void SyncDirectory(const Path& path) = 0;
   // Throws DirectoryInUseError at once if another process holds the lock. Writes nothing.
   virtual std::unique_ptr<DirectoryLock> LockDirectory(const Path& path) = 0;
+  // The same for a directory that has no lock file of its own, and uses that of its parent.
+  virtual std::unique_ptr<DirectoryLock> LockSubdirectory(const Path& path) {
+    return LockDirectory(path);
+  }
+  // A lock excludes other machines only if the directory has a lock file. If this process holds the
+  // lock without one, this creates it where the disk permits. Throws DirectoryInUseError.
+  virtual void ExtendLockToOtherMachines(const Path& /*path*/) {}
   virtual uint64_t GetAvailableBytes(const Path& path) = 0;
   // Throws the error of a write to a full disk if a new file of `size_bytes` cannot fit at `path`.
   // It reserves nothing, so the writes can still fail.

@@ -1,5 +1,4 @@
 #include <fcntl.h>
-#include <sys/file.h>
 #include <sys/stat.h>
 #include <sys/statvfs.h>
 #include <unistd.h>
@@ -20,6 +19,7 @@ using Path = FileSystem::Path;
 
 // Direct I/O is aligned to sectors, and Linux allows none larger than this.
 constexpr size_t kMaxSectorBytes = 64 << 10;
+constexpr uint64_t kUnknownAvailableBytes = uint64_t{1} << 50;
 
 template <typename Result>
 Result CheckResult(Result result, std::string_view operation, const Path& path) {
@@ -27,7 +27,7 @@ Result CheckResult(Result result, std::string_view operation, const Path& path) 
   throw FileError(operation, path, errno);
 }
 
-class PosixFile final : public File, public DirectoryLock {
+class PosixFile final : public File {
  public:
   PosixFile(Path path, int flags)
       : path_(std::move(path)),
@@ -64,11 +64,10 @@ class PosixFile final : public File, public DirectoryLock {
     const size_t pages_begin = -offset % kMaxSectorBytes;
     const size_t pages_end = bytes.size() - (offset + bytes.size()) % kMaxSectorBytes;
     WriteAll(offset, bytes.first(pages_begin));
-    // A file system without direct I/O refuses the flag, and the write is buffered.
-    fcntl(descriptor_, F_SETFL, O_DIRECT);
-    WriteAll(offset + pages_begin, bytes.subspan(pages_begin, pages_end - pages_begin));
-    fcntl(descriptor_, F_SETFL, 0);
-    WriteAll(offset + pages_end, bytes.subspan(pages_end));
+    const size_t direct_end =
+        pages_begin +
+        WriteDirectly(offset + pages_begin, bytes.subspan(pages_begin, pages_end - pages_begin));
+    WriteAll(offset + direct_end, bytes.subspan(direct_end));
   }
 
   void Truncate(uint64_t size_bytes) override {
@@ -77,13 +76,25 @@ class PosixFile final : public File, public DirectoryLock {
 
   void Sync() override { CheckResult(fsync(descriptor_), "fsync", path_); }
 
-  void Lock() {
-    const int result = flock(descriptor_, LOCK_EX | LOCK_NB);
-    if (result < 0 && errno == EWOULDBLOCK) throw DirectoryInUseError(path_);
-    CheckResult(result, "lock", path_);
+ private:
+  // Returns the number of bytes written. A file system without direct I/O refuses the flag, or else
+  // the write with EINVAL. So does any other for the unaligned rest of a short write.
+  size_t WriteDirectly(uint64_t offset, ByteSpan bytes) {
+    fcntl(descriptor_, F_SETFL, O_DIRECT);
+    size_t total_bytes = 0;
+    ssize_t count = 0;
+    while (total_bytes < bytes.size() && count >= 0) {
+      count =
+          TEMP_FAILURE_RETRY(pwrite(descriptor_, &bytes[total_bytes], bytes.size() - total_bytes,
+                                    static_cast<off_t>(offset + total_bytes)));
+      total_bytes += std::max<ssize_t>(count, 0);
+    }
+    const int error_number = errno;
+    fcntl(descriptor_, F_SETFL, 0);
+    if (count < 0 && error_number != EINVAL) throw FileError("write", path_, error_number);
+    return total_bytes;
   }
 
- private:
   void WriteAll(uint64_t offset, ByteSpan bytes) {
     while (!bytes.empty()) {
       const ssize_t count =
@@ -117,11 +128,16 @@ class PosixFileSystem final : public FileSystem {
 
   void LinkFile(const Path& source, const Path& target) override {
     if (link(source.c_str(), target.c_str()) == 0) return;
-    // Some file systems have no hard links.
+    if (errno == EEXIST || errno == ENOSPC || errno == EDQUOT)
+      throw FileError("link", target, errno);
+    // Some file systems have no hard links, and they report that with different errors.
     const Path copy = target.string() + std::string(kTemporaryExtension);
     std::error_code error;
     copy_file(source, copy, std::filesystem::copy_options::overwrite_existing, error);
-    if (error) throw Error("cannot copy {}: {}", source.string(), error.message());
+    if (error) {
+      unlink(copy.c_str());
+      throw FileError("copy", source, error.value());
+    }
     OpenFile(copy, OpenMode::kWrite)->Sync();
     RenameFile(copy, target);
   }
@@ -163,19 +179,20 @@ class PosixFileSystem final : public FileSystem {
   }
 
   std::unique_ptr<DirectoryLock> LockDirectory(const Path& path) override {
-    if (HasEnabledProcessLocks()) {
-      AcquireProcessLock(path);
-      return std::make_unique<DirectoryLock>();
-    }
-    auto directory = std::make_unique<PosixFile>(path, O_RDONLY | O_DIRECTORY);
-    directory->Lock();
-    return directory;
+    return AcquireDirectoryLock(path, path);
   }
+
+  std::unique_ptr<DirectoryLock> LockSubdirectory(const Path& path) override {
+    return AcquireDirectoryLock(path, path.parent_path());
+  }
+
+  void ExtendLockToOtherMachines(const Path& path) override { AddLockFile(path); }
 
   uint64_t GetAvailableBytes(const Path& path) override {
     struct statvfs status {};
     CheckResult(statvfs(path.c_str(), &status), "get the free space of", path);
-    return status.f_bavail * status.f_frsize;
+    // Some FUSE file systems report no size at all. Their writes still fail if they are full.
+    return status.f_blocks == 0 ? kUnknownAvailableBytes : status.f_bavail * status.f_frsize;
   }
 
   void CheckFileFits(const Path& path, uint64_t size_bytes) override {

@@ -1,7 +1,9 @@
 #pragma once
 
-// A worker holds its state directory from its first lock until it exits, also while it restarts in
-// a fork. All functions are thread-safe.
+// The locks that this process holds on directories: an flock, which is all that earlier releases
+// take, and the directory's part of a lock file (lock_file.h). A worker holds its state directory
+// from its first lock until it exits, also while it restarts in a fork. All functions are
+// thread-safe.
 
 #include <filesystem>
 #include <memory>
@@ -12,22 +14,24 @@
 
 namespace farpipe {
 
-// From now on, LockDirectory of the POSIX file system calls AcquireProcessLock. `descriptors` is
-// the result of ListProcessLocks before this process restarted.
+// From now on, AcquireDirectoryLock keeps each lock until the process exits, does nothing if this
+// process has it, and waits briefly for another process, such as `farpipe pin`, to release it.
+// `descriptors` is the result of ListProcessLocks before this process restarted.
 void EnableProcessLocks(const std::vector<int>& descriptors);
-bool HasEnabledProcessLocks();
 
-// Does nothing if this process has the lock. Waits briefly for another process, such as `farpipe
-// pin`, to release it, and then throws DirectoryInUseError. Throws Error if `path` cannot be
-// opened.
-void AcquireProcessLock(const std::filesystem::path& path);
+// FileSystem::LockDirectory of the POSIX file system, with the lock file in `owner_directory`.
+std::unique_ptr<DirectoryLock> AcquireDirectoryLock(const std::filesystem::path& path,
+                                                    const std::filesystem::path& owner_directory);
+// FileSystem::ExtendLockToOtherMachines of the POSIX file system.
+void AddLockFile(const std::filesystem::path& path);
 
-// Returns the descriptors that hold the locks. They stay open across exec.
+// Returns the descriptors of each lock: the directory's, and the lock file's or -1. They stay open
+// across exec.
 std::vector<int> ListProcessLocks();
 
 // Whether another process holds the lock of `path`. The test does not look like a lock to others.
 bool IsDirectoryLocked(const std::filesystem::path& path);
-// LockDirectory of the POSIX file system, after the wait of AcquireProcessLock.
+// LockDirectory of the POSIX file system, after a brief wait for another process to release it.
 std::unique_ptr<DirectoryLock> WaitForDirectoryLock(const std::filesystem::path& path);
 
 // Whether the process whose GetLockedDirectoryId is `id` holds the lock of `path`, and not that of

@@ -113,7 +113,7 @@ void RetentionFiles::AddPins(const PinSet& pins) {
 }
 
 std::unique_ptr<DirectoryLock> RetentionFiles::TryLockRetention() const try {
-  return file_system_.LockDirectory(directory_ / kCheckpointDirectoryName);
+  return file_system_.LockSubdirectory(directory_ / kCheckpointDirectoryName);
 } catch (const DirectoryInUseError&) {
   return nullptr;
 }

@@ -145,6 +145,8 @@ void RecordRunHistory(FileSystem& file_system, const fs::path& directory,
   for (int index = 0; index < std::ssize(history); ++index) {
     if (!history[index].definition.empty()) WriteRunRecord(file_system, path, history, index);
   }
+  // Last, so that a directory that is refused stays unchanged.
+  file_system.ExtendLockToOtherMachines(path);
 }
 
 void CheckDirectoryIsCompatible(const fs::path& directory) {
