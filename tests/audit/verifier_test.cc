@@ -71,6 +71,8 @@ class VerifierTest : public testing::Test {
 
   void WriteStore(int stage, const std::vector<CommitRecord>& commits) {
     file_system_.RemoveFile(GetLogPath(stage));
+    SegmentCopies(file_system_, std::filesystem::path(GetLogPath(stage)).parent_path())
+        .RemoveCopiesAfter(Step(0));
     Store store(file_system_, GetDirectory(stage), kSampleRunId);
     store.Open(0);
     store.AppendCommits(commits);
