@@ -10,14 +10,6 @@ namespace {
 // does not apply if the step returns to the lineage and is abandoned again.
 constexpr uint64_t kFirstReleaseTag = 0x66726565'00000000;  // "free" in ASCII.
 
-// Returns the first run since which no lineage has `id`, or the size of `history` if the current
-// one has it. A fork may undo a rollback.
-int FindAbandoningRun(const RunHistory& history, StepId id) {
-  int index = static_cast<int>(history.size());
-  while (index - 1 > id.run_index && IdentifyStep(history, index - 1, id.step) != id) --index;
-  return index;
-}
-
 // Whether the runs from `first_index` on can do without `id`. A repeated fork has the ID and the
 // states of the abandoned one, whose file may then be the only copy of an origin.
 bool IsAbandonedSince(const RunHistory& history, StepId id, int first_index) {
@@ -47,6 +39,12 @@ std::string FormatStepsByRun(const std::set<StepId>& steps, fmt::string_view lin
 }
 
 }  // namespace
+
+int FindAbandoningRun(const RunHistory& history, StepId id) {
+  int index = static_cast<int>(history.size());
+  while (index - 1 > id.run_index && IdentifyStep(history, index - 1, id.step) != id) --index;
+  return index;
+}
 
 StepId FindSafeSnapshot(const RunHistory& history, const RetentionPolicy& policy, Step safe_step) {
   const Step snapshot_step = safe_step >= policy.final_step

@@ -14,6 +14,10 @@
 
 namespace farpipe {
 
+// Returns the first run since which no lineage has `id`, or the size of `history` if the current
+// one has it. A fork may undo a rollback.
+int FindAbandoningRun(const RunHistory& history, StepId id);
+
 // Returns the newest snapshot of the current lineage up to `safe_step`. An origin counts only if it
 // is a regular snapshot too, so a quick second fork expires nothing.
 StepId FindSafeSnapshot(const RunHistory& history, const RetentionPolicy& policy, Step safe_step);

@@ -4,6 +4,7 @@
 #include <map>
 #include <mutex>
 
+#include "store/abandoned_retention.h"
 #include "store/legacy_layout.h"
 #include "store/legacy_mixture_check.h"
 #include "store/migration.h"
@@ -112,7 +113,10 @@ PinSet ListPinsBeforeMissedForks(FileSystem& file_system, const fs::path& direct
     if (!fork.is_legacy_fork && !fork.is_from_archive) continue;
     for (const auto& [run_index, step, path] : reader.ListAllCheckpointFiles()) {
       if (run_index < fork_index && (fork.is_legacy_fork || !IsInLine(history, run_index, step))) {
-        pins.insert({step.value(), run_index, kMigratedPinTag});
+        // With the last lineage that has the step, the removal of an earlier pin does not apply.
+        const int lineage_index =
+            fork.is_legacy_fork ? run_index : FindAbandoningRun(history, {run_index, step}) - 1;
+        pins.insert({step.value(), lineage_index, kMigratedPinTag});
       }
     }
   }

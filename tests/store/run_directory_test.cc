@@ -136,5 +136,21 @@ TEST_F(RunDirectoryTest, RefusesANewerRecordWithTheDiskUnchanged) {
   EXPECT_EQ(file_system_.GetImage(), image);
 }
 
+TEST_F(RunDirectoryTest, EachForkFromTheArchivePinsAnAbandonedStepAgain) {
+  const StepId id{0, Step(400)};
+  RetentionFiles files(file_system_, kDirectory);
+  history_.back().is_from_archive = true;
+  RecordRunHistory(file_system_, kDirectory, history_);
+  ASSERT_THAT(ListKeptSteps(files.ReadPins(), history_), ElementsAre(id));
+  history_.push_back(CreateRun({2, 2}, 0, 400));
+  RecordRunHistory(file_system_, kDirectory, history_);
+  files.AddPins(CreateRemovals(files.ReadPins(), history_, {id}));
+  ASSERT_THAT(ListKeptSteps(files.ReadPins(), history_), IsEmpty());
+  history_.push_back(CreateRun({3, 3}, 0, 300));
+  history_.back().is_from_archive = true;
+  RecordRunHistory(file_system_, kDirectory, history_);
+  EXPECT_THAT(ListKeptSteps(files.ReadPins(), history_), ElementsAre(id));
+}
+
 }  // namespace
 }  // namespace farpipe
