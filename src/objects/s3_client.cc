@@ -94,8 +94,13 @@ std::optional<std::time_t> FindServerTime(const HttpResponse& response) {
   return ParseUtcTime(response.GetHeader("date"), "%a, %d %b %Y %H:%M:%S");
 }
 
-S3Client::S3Client(std::string bucket)
-    : bucket_(std::move(bucket)), http_client_(CreateHttpClient()) {}
+void S3Client::LoadSettings() {
+  const std::lock_guard lock(mutex_);
+  if (http_client_) return;
+  settings_ = ReadAwsSettings();
+  signing_state_ = {settings_.credentials, settings_.region};
+  http_client_ = CreateHttpClient();
+}
 
 S3Client::SigningState S3Client::GetSigningState() {
   const std::lock_guard lock(mutex_);
@@ -198,6 +203,7 @@ void S3Client::WaitBeforeRetry(int attempt_count) const {
 
 S3Response S3Client::SendRequest(const S3Request& request, const std::string& description) {
   constexpr int kMaxCorrectionCount = 2;
+  LoadSettings();
   const Clock::time_point deadline = Clock::now() + kRetryDeadline;
   int attempt_count = 0;
   int correction_count = 0;

@@ -38,14 +38,14 @@ struct S3Request {
 // Signs and sends the requests to one bucket, and retries them by S3's rules. Thread-safe.
 class S3Client {
  public:
-  // Loads the module and reads the settings. Throws Error.
-  explicit S3Client(std::string bucket);
+  explicit S3Client(std::string bucket) : bucket_(std::move(bucket)) {}
 
   // `description` completes "cannot ...". Throws StoreUnavailableError if every attempt has failed
-  // transiently, and Error for a refusal. No message has a credential.
+  // transiently, and Error for a refusal or for unusable settings. No message has a credential.
   S3Response SendRequest(const S3Request& request, const std::string& description);
   void CancelRequests() { is_cancelled_ = true; }
 
+  // Requires a successful request.
   bool UsesTls() const { return !settings_.endpoint_url.starts_with("http://"); }
 
  private:
@@ -59,6 +59,8 @@ class S3Client {
     std::chrono::steady_clock::time_point read_time = std::chrono::steady_clock::now();
   };
 
+  // Reads the settings and loads the module, unless an earlier call has. Throws Error.
+  void LoadSettings();
   SigningState GetSigningState();
   Attempt SendAttempt(const S3Request& request);
   // Adopts the server's time or the bucket's region after a refusal. Returns whether the next
@@ -67,11 +69,12 @@ class S3Client {
   void WaitBeforeRetry(int attempt_count) const;
 
   const std::string bucket_;
-  const AwsSettings settings_ = ReadAwsSettings();
-  const std::unique_ptr<HttpClient> http_client_;
+  // These two are constant after LoadSettings.
+  AwsSettings settings_;
+  std::unique_ptr<HttpClient> http_client_;
   std::atomic<bool> is_cancelled_ = false;
   std::mutex mutex_;
-  SigningState signing_state_{settings_.credentials, settings_.region};
+  SigningState signing_state_;
 };
 
 // Parses a time in UTC with a format of strptime.

@@ -188,7 +188,12 @@ void RunJoiner::ApplySelection() {
   }
   if (decision.action != Action::kProceed) return;
   has_joined_ = true;
-  start_node_();
+  try {
+    start_node_();
+  } catch (const std::exception& error) {
+    // The caller may be a handshake, which would take it for a failed connection.
+    return services_.exit.BeginExit({NodeOutcome::Kind::kFailed, error.what()});
+  }
   if (const std::string notice = selector_.DescribeNewRun(now); !notice.empty()) {
     services_.console.PrintLine("farpipe: note: " + notice);
   }
