@@ -24,7 +24,7 @@ bool IsPlaceholderFile(const std::string& name) {
 }
 
 void CopySettings(const fs::path& url, const fs::path& target) {
-  const auto listing = ListRemoteDirectory(url);
+  const auto listing = ListRemoteDirectory(url, /*needs_refresh=*/true);
   for (const ObjectInfo& object : listing->objects) {
     const std::string name = fs::path(object.key).filename();
     if (!IsSettingsFile(name) && !IsPlaceholderFile(name)) continue;

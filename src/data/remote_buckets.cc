@@ -124,6 +124,14 @@ std::shared_ptr<const DirectoryListing> ListRemoteDirectory(const std::string& u
   return result.listing;
 }
 
+void ExpireRemoteListings() {
+  RemoteState& state = GetState();
+  const std::lock_guard lock(state.mutex);
+  for (auto& [name, bucket] : state.buckets) {
+    for (auto& [prefix, listing] : bucket.listings) listing.expiry_time = {};
+  }
+}
+
 std::optional<ObjectInfo> FindRemoteObject(const std::string& url) {
   const std::string key = ParseS3Url(url, url).key;
   if (key.empty()) return std::nullopt;

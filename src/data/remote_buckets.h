@@ -40,6 +40,8 @@ void RetryDuringOutage(const std::function<void()>& read);
 // has answered once, because a wrong endpoint looks the same.
 std::shared_ptr<const DirectoryListing> ListRemoteDirectory(const std::string& url,
                                                             bool needs_refresh = false);
+// Makes all listings old.
+void ExpireRemoteListings();
 // Looks in the listing of the object's directory.
 std::optional<ObjectInfo> FindRemoteObject(const std::string& url);
 

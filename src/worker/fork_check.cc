@@ -1,6 +1,7 @@
 #include "worker/fork_check.h"
 
 #include "data/outage_scope.h"
+#include "data/remote_buckets.h"
 #include "data/tokenizer_record.h"
 #include "fork/run_selection.h"
 #include "fork/stored_mixtures.h"
@@ -61,6 +62,7 @@ ForkCheck CheckFork(WorkerOptions options, const RunHistory& history) {
   });
   if (!check.error.empty() || options.stage > 0) return check;
   const FailOnOutageScope outage_scope;
+  ExpireRemoteListings();
   const std::string data_error =
       CatchError([&] { OpenRunInputs(options.config, options.state_directory); });
   check.has_data = data_error.empty();
@@ -72,6 +74,7 @@ ForkCheck CheckFork(WorkerOptions options, const RunHistory& history) {
 ForkDataReply AnswerForkDataQuery(const WorkerOptions& options, const ForkDataQuery& query) {
   const std::filesystem::path& directory = options.state_directory;
   const FailOnOutageScope outage_scope;
+  ExpireRemoteListings();
   ForkDataReply reply;
   reply.error = CatchError([&] {
     RunHistory history = options.config.history;
