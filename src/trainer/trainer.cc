@@ -1,7 +1,6 @@
 #include "trainer/trainer.h"
 
 #include <algorithm>
-#include <atomic>
 #include <csignal>
 #include <future>
 #include <mutex>
@@ -20,6 +19,7 @@
 #include "store/state_directories.h"
 #include "store/store.h"
 #include "trainer/archived_run.h"
+#include "trainer/interrupt_handler.h"
 #include "trainer/local_pipeline.h"
 #include "trainer/model_size.h"
 #include "trainer/output_check.h"
@@ -29,16 +29,6 @@
 
 namespace farpipe {
 namespace {
-
-std::atomic<bool> is_interrupted = false;
-
-// The first interrupt only sets the flag, and a second one ends the process.
-void CatchFirstInterrupt() {
-  struct sigaction action {};
-  action.sa_handler = [](int /*signal_number*/) { is_interrupted = true; };
-  action.sa_flags = static_cast<int>(SA_RESETHAND | SA_RESTART);
-  sigaction(SIGINT, &action, nullptr);
-}
 
 void CheckResources(const Config& config, const RunInputs& inputs,
                     const std::filesystem::path& output_directory, int thread_count) {
@@ -371,11 +361,15 @@ class Trainer {
     const TerminationHandler termination_handler(config_.runtime.grace_period_ms,
                                                  [this] { CommitBeforeTermination(); });
     std::future<void> commit;
-    if (retention_.commit_every > 1) CatchFirstInterrupt();
+    std::optional<InterruptHandler> interrupt_handler;
+    if (retention_.commit_every > 1) {
+      interrupt_handler.emplace([this] { CommitBeforeTermination(); });
+    }
     while (pipeline_.GetStep() < GetFinalStep() && !retention_.stop_step) {
       const CommitRecord record = pipeline_.RunStep();
       if (commit.valid()) commit.get();
-      if (const std::lock_guard lock(commit_mutex_); is_interrupted) {
+      if (interrupt_handler && interrupt_handler->FinishStep()) {
+        const std::lock_guard lock(commit_mutex_);
         retention_.stop_step = record.step;
       }
       // The call is deferred if no thread can be created. That attempt would consume an rvalue.
