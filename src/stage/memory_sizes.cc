@@ -57,6 +57,14 @@ size_t ComputeMuonBytes(const StageContext& context, size_t thread_count) {
   return std::min(thread_count, matrix_count) * max_size_bytes;
 }
 
+// A standard model's codec has the full rank. The matrices of a lower one are negligible.
+size_t ComputeCodecUpdateBytes(const StageContext& context) {
+  constexpr size_t kMatrixCount = 48;
+  if (!context.output_codec || !context.definition->compression.standard_model) return 0;
+  const size_t hidden_size = context.shape.hidden_size;
+  return kMatrixCount * hidden_size * hidden_size * sizeof(float);
+}
+
 }  // namespace
 
 MemorySizes ComputeMemorySizes(const StageEngine& engine, int thread_count) {
@@ -68,23 +76,23 @@ MemorySizes ComputeMemorySizes(const StageEngine& engine, int thread_count) {
   const size_t task_bytes = kTaskMatrixCount * token_count * shape.hidden_size * sizeof(float);
   const size_t max_width =
       std::max<size_t>(shape.intermediate_size, shape.has_head ? shape.vocab_size / 2 : 0);
-  return {
-      .state_bytes = ComputeBlockSize(engine.GetStateSizeBytes()),
-      .packed_weight_bytes = ComputePackedWeightBytes(context) + ComputeFoldSizeBytes(context),
-      .sum_bytes = ComputeBlockSize(value_count * sizeof(int64_t)),
-      .encoded_sum_bytes =
-          value_count * (definition.optimizer.gradient_bits + kCarryBits) / CHAR_BIT,
-      .activation_bytes = std::max<size_t>(engine.GetActivationSizeBytes(), 1),
-      .message_bytes = ComputeMessageBytes(context),
-      .task_workspace_bytes = task_bytes,
-      .rounded_gradient_bytes = ComputeBlockSize(value_count * sizeof(int16_t)),
-      .update_workspace_bytes = ComputeBlockSize(context.total_layout.value_count * sizeof(float)) +
-                                ComputeMuonBytes(context, thread_count),
-      .direction_bytes = ComputeMeanDirectionBytes(definition, context.stage),
-      // One direction needs a copy of its input and its encoding besides.
-      .direction_workspace_bytes = ComputeMuonBytes(context, std::max(thread_count, 2)),
-      .thread_workspace_bytes = thread_count * std::min(token_count, kTokenBlockSize) * max_width *
-                                kBlockArrayCount * sizeof(float)};
+  return {.state_bytes = ComputeBlockSize(engine.GetStateSizeBytes()),
+          .packed_weight_bytes = ComputePackedWeightBytes(context) + ComputeFoldSizeBytes(context),
+          .sum_bytes = ComputeBlockSize(value_count * sizeof(int64_t)),
+          .encoded_sum_bytes =
+              value_count * (definition.optimizer.gradient_bits + kCarryBits) / CHAR_BIT,
+          .activation_bytes = std::max<size_t>(engine.GetActivationSizeBytes(), 1),
+          .message_bytes = ComputeMessageBytes(context),
+          .task_workspace_bytes = task_bytes,
+          .rounded_gradient_bytes = ComputeBlockSize(value_count * sizeof(int16_t)),
+          .update_workspace_bytes =
+              ComputeBlockSize(context.total_layout.value_count * sizeof(float)) +
+              ComputeMuonBytes(context, thread_count) + ComputeCodecUpdateBytes(context),
+          .direction_bytes = ComputeMeanDirectionBytes(definition, context.stage),
+          // One direction needs a copy of its input and its encoding besides.
+          .direction_workspace_bytes = ComputeMuonBytes(context, std::max(thread_count, 2)),
+          .thread_workspace_bytes = thread_count * std::min(token_count, kTokenBlockSize) *
+                                    max_width * kBlockArrayCount * sizeof(float)};
 }
 
 std::vector<MemorySizes> ListMemorySizes(const std::shared_ptr<const RunDefinition>& definition,

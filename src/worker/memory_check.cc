@@ -20,14 +20,16 @@ constexpr size_t kKernelDivisor = 16;
 // The part of the spare memory that may hold further messages.
 constexpr size_t kMessageDivisor = 4;
 
+// `stages` has every stage, because a worker also stores and serves copies of those of others.
 size_t ComputeProcessBytes(std::span<const MemorySizes> stages) {
   const size_t state_bytes = std::ranges::max(stages, {}, &MemorySizes::state_bytes).state_bytes;
   return kProcessBytes + MemoryMeter::kMinMarginBytes + std::min(kMaxTransferBytes, state_bytes);
 }
 
 // The lowest limit that a worker holds while it hosts `stages`.
-size_t ComputeMinWorkerBytes(std::span<const MemorySizes> stages, const RunDefinition& definition) {
-  const size_t size_bytes = ComputeMinMemoryBytes(stages, definition) + ComputeProcessBytes(stages);
+size_t ComputeMinWorkerBytes(std::span<const MemorySizes> stages, const RunDefinition& definition,
+                             size_t process_bytes) {
+  const size_t size_bytes = ComputeMinMemoryBytes(stages, definition) + process_bytes;
   return size_bytes + size_bytes / (MemoryMeter::kMarginDivisor - 1);
 }
 
@@ -79,13 +81,14 @@ void SetMemoryLimits(const MemoryOffer& offer, std::span<const MemorySizes> size
   const RunDefinition& definition = *options.definition;
   const std::vector<Stage> stages = SortStages(sizes, options);
   std::vector<MemorySizes> hosted = {sizes[stages.front().value()]};
-  size_t min_bytes = ComputeMinWorkerBytes(hosted, definition);
+  const size_t process_bytes = ComputeProcessBytes(sizes);
+  size_t min_bytes = ComputeMinWorkerBytes(hosted, definition, process_bytes);
   options.memory_bytes = ComputeLimitBytes(offer, stages.front(), min_bytes);
   int stage_count = 1;
   for (; stage_count < std::min(definition.GetStageCount(), options.max_stage_count);
        ++stage_count) {
     hosted.push_back(sizes[stages[stage_count].value()]);
-    const size_t needed_bytes = ComputeMinWorkerBytes(hosted, definition);
+    const size_t needed_bytes = ComputeMinWorkerBytes(hosted, definition, process_bytes);
     if (needed_bytes > options.memory_bytes) break;
     min_bytes = needed_bytes;
   }

@@ -65,5 +65,34 @@ TEST(MemoryCheckTest, FurtherMicrobatchesNeedNoFurtherMemory) {
   EXPECT_LT(options.max_message_bytes, 4 * kGib);
 }
 
+size_t ComputeMinBytes(const std::vector<std::string>& overrides, Stage stage) {
+  Config config = ReadOverrides(overrides);
+  ResolveDefinition(config, /*stored=*/nullptr);
+  NodeOptions options{.stage = stage,
+                      .definition = std::make_shared<RunDefinition>(config.definition)};
+  SetMemoryLimits({64 * kGib, 1, /*is_share=*/true}, ListMemorySizes(options.definition, 4),
+                  options);
+  return options.memory_bytes;
+}
+
+// This bound and the next are the peaks of real workers.
+TEST(MemoryCheckTest, ASmallStageHasRoomForTheCopiesOfALargeOne) {
+  EXPECT_GE(ComputeMinBytes({"model.vocab_size=151936", "model.hidden_size=256",
+                             "model.intermediate_size=704", "model.num_attention_heads=4",
+                             "model.layers_per_stage=[1,1,1]", "training.sequence_length=128"},
+                            Stage(1)),
+            size_t{167} << 20);
+}
+
+TEST(MemoryCheckTest, AStandardModelHasRoomForTheUpdateOfItsCodec) {
+  EXPECT_GE(ComputeMinBytes(
+                {"model.vocab_size=61", "model.hidden_size=1024", "model.num_attention_heads=2",
+                 "model.intermediate_size=40", "model.layers_per_stage=[0,0]",
+                 "training.sequence_length=1024", "training.microbatch_size=1",
+                 "compression.ratio=8", "compression.standard_model=true"},
+                Stage(0)),
+            size_t{361} << 20);
+}
+
 }  // namespace
 }  // namespace farpipe
