@@ -105,6 +105,8 @@ std::optional<Step> Node::FindReplayStep(Stage stage) const {
   return leader != nullptr ? leader->FindReplayStep() : std::nullopt;
 }
 
+bool Node::LacksInitialWeights() const { return implementation_->context.lacks_initial_weights; }
+
 void Node::AddCheckpointFile(const std::string& path) {
   implementation_->checkpoint_manager.AddFile(path);
   implementation_->needs_reconcile = true;

@@ -32,6 +32,8 @@ struct NodeOptions {
   // The node hosts no stage, stores no copy, deletes no checkpoint, and ends only after a stop
   // request. It still serves its checkpoints, and follows the commit log and the pins.
   bool is_paused = false;
+  // The other workers may have finished the run since this one's last commit.
+  bool may_have_missed_end = true;
   std::string site;
   std::string machine;            // Equal for the workers of one machine; empty if it has no other.
   std::vector<LinkConfig> links;  // Those whose rates are configured.
@@ -113,6 +115,8 @@ class Node {
   void RequestDrain();
   // Ends the alerts about an unreachable worker until it returns.
   void ForgetWorker(const WorkerName& name);
+  // See Context::lacks_initial_weights.
+  bool LacksInitialWeights() const;
   // Whether this or a reachable worker was asked to stop, or the run has failed.
   bool IsStopping() const;
   // The neighbours that have announced their exit.

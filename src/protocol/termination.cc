@@ -65,7 +65,8 @@ void Termination::WarnOfPossibleEnd() {
       "stage {} has had no reachable replica for {} s, and the last commit known here is step {} "
       "of {}. This worker cannot tell the end of the run from an outage. If the run has finished "
       "meanwhile, start the finished workers again, and this one finishes too once its site has "
-      "its copy; or end it with `farpipe stop`",
+      "its copy; or end it with `farpipe stop`. If the absent workers are gone for good, name "
+      "them to `farpipe forget`, so that the others take over",
       *stage, kStallWarningDelay / seconds(1), ledger_.GetCommittedStep(),
       context_.retention.final_step));
 }

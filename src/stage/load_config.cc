@@ -5,6 +5,7 @@
 #include "base/error.h"
 #include "config/settings_table.h"
 #include "data/document_delimiters.h"
+#include "data/remote_buckets.h"
 #include "stage/initial_subspaces.h"
 #include "stage/initial_weights.h"
 #include "stage/run_inputs.h"
@@ -12,6 +13,14 @@
 
 namespace farpipe {
 namespace {
+
+// An outage keeps its type, because a worker waits for its end.
+[[noreturn]] void ThrowWithPrefix(std::string_view prefix, const std::runtime_error& error) {
+  if (dynamic_cast<const RemoteOutageError*>(&error) != nullptr) {
+    throw RemoteOutageError("{}: {}", prefix, error.what());
+  }
+  throw Error("{}: {}", prefix, error.what());
+}
 
 // Records the starting point, and takes each setting of the [model] table that is not given from
 // the initial weights' config.json.
@@ -42,7 +51,7 @@ void AdoptModelSettings(Config& config) try {
     ParseSettingValue(*FindSetting(targets, setting.name), FormatSettingValue(setting));
   }
 } catch (const Error& error) {
-  throw Error("data.initial_weights: {}", error.what());
+  ThrowWithPrefix("data.initial_weights", error);
 }
 
 // A run whose settings give the trained ranks anyway keeps the ID that earlier releases gave it.
@@ -67,8 +76,8 @@ void AdoptEndOfDocumentToken(Config& config) try {
   training.end_of_document_token = delimiters.end_id;
   if (delimiters.end_id < 0) training.start_of_document_token = delimiters.start_id;
 } catch (const Error& error) {
-  throw Error("training.end_of_document_token is not set, and cannot be taken from the data: {}",
-              error.what());
+  ThrowWithPrefix("training.end_of_document_token is not set, and cannot be taken from the data",
+                  error);
 }
 
 }  // namespace
@@ -88,7 +97,7 @@ Config CompleteConfig(Config config, const RunDefinition* stored) {
     definition.origin.initial_weights_digest = definition.initial_weights->digest().ToHex();
   } catch (const std::runtime_error& error) {  // An Error, or a filesystem_error.
     if (definition.origin.initial_weights_digest.empty()) {
-      throw Error("data.initial_weights: {}", error.what());
+      ThrowWithPrefix("data.initial_weights", error);
     }
   }
   return config;

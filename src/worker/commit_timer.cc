@@ -35,6 +35,18 @@ void WriteCommitTiming(const std::filesystem::path& state_directory, const Commi
   if (file.flush()) std::filesystem::rename(temporary_path, path, error);
 }
 
+bool MayHaveReachedStep(const CommitTiming& timing, int64_t step, int64_t tokens_per_step,
+                        double unix_seconds) {
+  constexpr double kMaxSpeedup = 4;
+  constexpr double kClockErrorSeconds = 120;
+  const double elapsed_seconds = unix_seconds - timing.unix_seconds + kClockErrorSeconds;
+  const double step_seconds = timing.interval_seconds * static_cast<double>(tokens_per_step) /
+                              static_cast<double>(timing.tokens_per_commit);
+  // A clock that has been set back says nothing.
+  return elapsed_seconds < 0 ||
+         kMaxSpeedup * elapsed_seconds >= step_seconds * static_cast<double>(step - timing.step);
+}
+
 void CommitTimer::RestoreTiming(const CommitTiming& timing, double commit_time) {
   stored_timing_ = timing;
   stored_commit_time_ = std::min(commit_time, 0.0);

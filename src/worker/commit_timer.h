@@ -16,9 +16,14 @@ struct CommitTiming {
   int64_t tokens_per_commit = 1;
 };
 
-// The file only serves the status, so both ignore errors.
+// The file only serves estimates, so both ignore errors.
 std::optional<CommitTiming> ReadCommitTiming(const std::filesystem::path& state_directory);
 void WriteCommitTiming(const std::filesystem::path& state_directory, const CommitTiming& timing);
+
+// Whether a run that has continued after `timing` may have committed `step` by `unix_seconds`, even
+// on much faster machines.
+bool MayHaveReachedStep(const CommitTiming& timing, int64_t step, int64_t tokens_per_step,
+                        double unix_seconds);
 
 // Decides whether the next commit is overdue. Times are seconds since the timer was created.
 class CommitTimer {

@@ -61,7 +61,7 @@ std::string DescribeOtherRun(const RunIdentity& local, const Hello& hello) {
 }  // namespace
 
 std::string RunSelectorOptions::FindStartError() const {
-  return join_addresses.empty() && !is_history_damaged ? GetOwnError() : "";
+  return join_addresses.empty() && !is_history_damaged && !awaits_bucket ? GetOwnError() : "";
 }
 
 RunSelector::RunSelector(RunSelectorOptions options, Time now)
@@ -353,8 +353,8 @@ Decision RunSelector::SelectAction(const RunIdentity& local, bool has_session, T
   if (!refusal_.empty()) return {Action::kRefuse, refusal_};
   if (!GetOwnError().empty()) {
     const bool has_no_candidate =
-        !options_.has_stored_run && !options_.requires_history && MayStartNewRun() &&
-        now > std::max(*search_end_time_, candidate_time_) + kCandidateLifetime;
+        !options_.has_stored_run && !options_.requires_history && !options_.awaits_bucket &&
+        MayStartNewRun() && now > std::max(*search_end_time_, candidate_time_) + kCandidateLifetime;
     return has_no_candidate ? Decision{Action::kRefuse, GetOwnError()} : WaitFor(DescribeWait());
   }
   const bool may_start_alone =

@@ -37,6 +37,8 @@ struct RunSelectorOptions {
   // With `new_run_error`: nor does it join a new run of other workers, and it waits without a
   // limit.
   bool requires_history = false;
+  // With `new_run_error`: that is an outage of a bucket, so the worker waits without a limit.
+  bool awaits_bucket = false;
   std::vector<std::string> given_settings;  // See JoinState.
   // Returns why a worker without a stored history must not adopt a peer's, or an empty string. The
   // digest is that of the worker's own data, if it has opened any.

@@ -6,6 +6,7 @@
 #include <random>
 
 #include "base/url_check.h"
+#include "data/remote_buckets.h"
 #include "fork/fork_changes.h"
 #include "fork/retained_commits.h"
 #include "fork/run_selection.h"
@@ -33,7 +34,8 @@ Duration ReadRunAge(const fs::path& state_directory) {
 
 // The cluster may have a run of an earlier release, with inputs that a new run refuses. A worker
 // that waits for it only needs some valid definition that has the given settings.
-Config CompleteForNewWorker(Config config, std::string& new_run_error) {
+Config CompleteForNewWorker(Config config, RunSelectorOptions& selector) {
+  std::string& new_run_error = selector.new_run_error;
   const std::string weights_path = config.data.initial_weights;
   if (std::error_code error;
       !weights_path.empty() && !IsS3Url(weights_path) && !fs::exists(weights_path, error)) {
@@ -46,6 +48,8 @@ Config CompleteForNewWorker(Config config, std::string& new_run_error) {
     return CompleteForNewRun(config);
   } catch (const Error& error) {
     refusal = error.what();
+    selector.awaits_bucket =
+        new_run_error.empty() && dynamic_cast<const RemoteOutageError*>(&error) != nullptr;
   }
   if (!config.given_settings.contains("training.end_of_document_token")) {
     config.definition.training.end_of_document_token = 0;
@@ -53,6 +57,7 @@ Config CompleteForNewWorker(Config config, std::string& new_run_error) {
   try {
     ResolveDefinition(config, nullptr);
   } catch (const Error&) {
+    if (selector.awaits_bucket) throw RemoteOutageError("{}", refusal);
     throw Error("{}", refusal);
   }
   if (new_run_error.empty()) new_run_error = refusal;
@@ -67,13 +72,14 @@ std::vector<std::string> ListInitialWeightsLines(const Config& config) {
 
 void SelectNewRun(const WorkerOptions& options, StartupRun& run) {
   RunSelectorOptions& selector = run.selector;
-  run.config = CompleteForNewWorker(options.config, selector.new_run_error);
+  run.config = CompleteForNewWorker(options.config, selector);
   selector.given_settings = ListGivenSettings(run.config);
   std::ranges::copy(ListInitialWeightsLines(run.config),
                     std::back_inserter(selector.given_settings));
   selector.find_history_error = std::bind_front(FindHistoryError, run.config);
   selector.requires_history = options.is_paused || options.is_resume_only;
   if (selector.requires_history) {
+    selector.awaits_bucket = false;
     selector.new_run_error = fmt::format(
         "{} holds no run, and {} starts no new one; restore it, or --join a worker that has the "
         "run",

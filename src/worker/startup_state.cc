@@ -5,6 +5,8 @@
 #include "archive/archive_restore.h"
 #include "base/memory_size.h"
 #include "base/serialize.h"
+#include "base/url_check.h"
+#include "data/remote_buckets.h"
 #include "fork/run_selection.h"
 #include "model/fingerprint.h"
 #include "protocol/context.h"
@@ -16,6 +18,7 @@
 #include "store/run_directory.h"
 #include "trainer/model_size.h"
 #include "transport/socket.h"
+#include "worker/commit_timer.h"
 #include "worker/disk_check.h"
 #include "worker/machine_id.h"
 #include "worker/memory_check.h"
@@ -71,6 +74,15 @@ void RefuseNewRun(const std::optional<std::string>& error, RunSelectorOptions& s
   }
 }
 
+bool MayHaveMissedEnd(const WorkerOptions& options) {
+  if (options.adopted_run.has_hung_disk) return true;
+  const std::optional<CommitTiming> timing = ReadCommitTiming(options.state_directory);
+  const RunDefinition& definition = options.config.definition;
+  const std::chrono::duration<double> now = std::chrono::system_clock::now().time_since_epoch();
+  return !timing || MayHaveReachedStep(*timing, definition.training.steps,
+                                       definition.GetTokensPerStep(), now.count());
+}
+
 // A copy of a state directory has another path or host, or a worker with another name. The port
 // that is listened on may change between starts.
 Digest ComputeDirectoryId(const WorkerOptions& options) {
@@ -109,10 +121,9 @@ void SetResourceLimits(const WorkerOptions& options, NodeOptions& node) {
                   ListMemorySizes(node.definition, options.thread_count), node);
 }
 
-StartupState LoadStartupState(WorkerOptions& options, bool is_dry_run) {
-  CheckIsNotOutputDirectory(options.state_directory);
-  CheckDirectoryIsCompatible(options.state_directory);
-  StartupRun run = ReadStartupRun(options);
+namespace {
+
+StartupState CreateStartupState(WorkerOptions& options, StartupRun run, bool is_dry_run) {
   options.config = std::move(run.config);
   StartupState state{.selector = std::move(run.selector),
                      .warnings = std::move(run.warnings),
@@ -133,6 +144,7 @@ StartupState LoadStartupState(WorkerOptions& options, bool is_dry_run) {
   state.node.definition = std::make_shared<RunDefinition>(state.computed_config.definition);
   state.node.replayed_run_index = replay.run_index;
   state.node.is_paused = run.is_paused;
+  state.node.may_have_missed_end = MayHaveMissedEnd(options);
   if (options.secret.empty()) options.secret = ReadSecretFile(options.secret_file);
   state.transport = {
       .name = options.name,
@@ -186,6 +198,24 @@ StartupState LoadStartupState(WorkerOptions& options, bool is_dry_run) {
     state.warnings.emplace_back(error.what());  // The node retries failed writes, and reports them.
   }
   return state;
+}
+
+}  // namespace
+
+StartupState LoadStartupState(WorkerOptions& options, bool is_dry_run) {
+  CheckIsNotOutputDirectory(options.state_directory);
+  CheckDirectoryIsCompatible(options.state_directory);
+  StartupRun run = ReadStartupRun(options);
+  if (is_dry_run) run.selector.awaits_bucket = false;
+  // Without the config.json of the initial weights, the checks see another model than the run's.
+  const bool lacks_model = run.selector.awaits_bucket && IsS3Url(run.config.data.initial_weights);
+  const std::string outage = run.selector.new_run_error;
+  try {
+    return CreateStartupState(options, std::move(run), is_dry_run);
+  } catch (const Error& error) {
+    if (!lacks_model) throw;
+    throw RemoteOutageError("{}; without its model settings, {}", outage, error.what());
+  }
 }
 
 std::function<int()> CreateStageCounter(const WorkerOptions& options, NodeOptions node) {

@@ -2,10 +2,12 @@
 
 #include "base/descriptor_limit.h"
 #include "base/log_output.h"
+#include "data/remote_buckets.h"
 #include "model/fingerprint.h"
 #include "trainer/run_progress.h"
 #include "worker/archive_supervisor.h"
 #include "worker/background_job.h"
+#include "worker/bucket_watcher.h"
 #include "worker/divergence_advice.h"
 #include "worker/query_server.h"
 #include "worker/replay_supervisor.h"
@@ -77,6 +79,7 @@ class Worker final : private TransportListener {
   NodeOptions node_options_;
   const std::string fork_error_;
   const std::string pause_reason_;
+  const bool awaits_bucket_;
   asio::io_context io_context_{1};
   Console console_;
   JobThread background_thread_{"startup"};
@@ -93,6 +96,7 @@ class Worker final : private TransportListener {
   RunJoiner joiner_;
   ReplaySupervisor replay_supervisor_{services_};
   ArchiveSupervisor archive_supervisor_{services_};
+  BucketWatcher bucket_watcher_{services_};
   QueryServer query_server_;
   std::unique_ptr<TraceWriter> trace_;
   std::optional<NodeRunner> runner_;
@@ -105,6 +109,7 @@ Worker::Worker(const WorkerOptions& options, StartupState state)
       node_options_(std::move(state.node)),
       fork_error_(state.fork_error),
       pause_reason_(state.pause_reason),
+      awaits_bucket_(state.selector.awaits_bucket),
       transport_(io_context_, CreateInitialTransportOptions(state.transport), *this),
       data_loader_(services_, std::move(state.computed_config), [this] { OnDataChanged(); }),
       joiner_(services_, endpoint_, data_loader_, std::move(state.selector),
@@ -145,6 +150,7 @@ void Worker::RunUntilExit() {
   asio::post(io_context_, [this] { OpenTrace(); });
   SpawnTask(io_context_.get_executor(),
             joiner_.JoinRun(fork_error_, /*needs_data=*/!node_options_.is_paused));
+  if (awaits_bucket_) SpawnTask(io_context_.get_executor(), bucket_watcher_.WatchNewRun());
   exit_.RunEventLoop();
 }
 
@@ -255,6 +261,7 @@ void Worker::StartNode() {
   discovery_deadline_ = Clock::now() + kDiscoveryTimeout;
   SpawnTask(io_context_.get_executor(), archive_supervisor_.WatchNode(*runner_));
   if (node_options_.is_paused) return;
+  SpawnTask(io_context_.get_executor(), bucket_watcher_.WatchNode(*runner_));
   if (node_options_.max_stage_count < node_options_.definition->GetStageCount()) {
     SpawnTask(io_context_.get_executor(), WatchDiskSpace());
   }
@@ -393,7 +400,13 @@ void RunWorker(WorkerOptions options) {
   SelectVerifiedIsa();
   RaiseDescriptorLimit();
   IgnoreWriteSignals();
-  Worker(options, LoadStartupState(options)).RunUntilExit();
+  const Config given_config = options.config;
+  StartupState state;
+  RetryDuringOutage([&] {
+    options.config = given_config;
+    state = LoadStartupState(options);
+  });
+  Worker(options, std::move(state)).RunUntilExit();
 }
 
 }  // namespace farpipe

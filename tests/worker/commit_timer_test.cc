@@ -87,5 +87,19 @@ TEST(CommitTimerTest, AStoredIntervalGrowsWithTheTokensPerCommit) {
   EXPECT_TRUE(timer.IsOverdue(186, /*has_error=*/false));
 }
 
+TEST(CommitTimerTest, ARunMayHaveEndedAfterAQuarterOfItsRemainingTime) {
+  // A step takes 2 s, so the 9,000 remaining ones take 18,000 s.
+  const CommitTiming timing{
+      .step = 1000, .unix_seconds = 1e6, .interval_seconds = 20, .tokens_per_commit = 640};
+  const auto may_have_ended = [&](int64_t final_step, double elapsed_seconds) {
+    return MayHaveReachedStep(timing, final_step, /*tokens_per_step=*/64, 1e6 + elapsed_seconds);
+  };
+  EXPECT_FALSE(may_have_ended(10'000, 0));
+  EXPECT_FALSE(may_have_ended(10'000, 4300));
+  EXPECT_TRUE(may_have_ended(10'000, 4500));
+  EXPECT_TRUE(may_have_ended(10'000, -1000));
+  EXPECT_TRUE(may_have_ended(1100, 0));
+}
+
 }  // namespace
 }  // namespace farpipe

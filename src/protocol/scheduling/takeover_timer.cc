@@ -91,11 +91,20 @@ WorkerList TakeoverTimer::ListSurvivors() const {
 
 // They are less than half of the workers, and none of their processes has seen some stage.
 bool TakeoverTimer::MayHaveMissedEnd() const {
-  if (membership_.ListReachable().size() >= context_.unseen_worker_count) return false;
+  if (!context_.options.may_have_missed_end ||
+      membership_.ListReachable().size() >= context_.unseen_worker_count) {
+    return false;
+  }
   for (int stage = 0; stage < std::ssize(stages_); ++stage) {
     if (!stages_[stage].was_hosted && !roster_.HasLostHost(Stage(stage))) return true;
   }
   return false;
+}
+
+bool TakeoverTimer::HaveAbsentWorkersLeft() const {
+  if (context_.unseen_worker_count > 0) return false;
+  const std::vector<RosterEntry> entries = roster_.ListAbsentWorkers();
+  return !entries.empty() && std::ranges::all_of(entries, &RosterEntry::has_left);
 }
 
 std::optional<Time> TakeoverTimer::FindTakeoverTime() const {
@@ -112,8 +121,9 @@ std::optional<Time> TakeoverTimer::FindTakeoverTime() const {
   }
   if (loss_time == Time::max()) return std::nullopt;
   // A worker that has not seen some stage does not know on how many machines the others are.
-  if (!were_all_hosted && (!SpansMachines(ListSurvivors()) || MayHaveMissedEnd()))
+  if (!were_all_hosted && !SpansMachines(ListSurvivors()) && !HaveAbsentWorkersLeft())
     return std::nullopt;
+  if (!were_all_hosted && MayHaveMissedEnd()) return std::nullopt;
   if (are_all_drained) return loss_time;
   const RuntimeSettings& settings = context_.options.settings;
   // Standbys repeat the lost stages' part of the step, so half a step is worth waiting for.

@@ -46,6 +46,8 @@ class TakeoverTimer {
   std::vector<const WorkerInfo*> ListSurvivors() const;
   // Whether the survivors may all have been down at the end of the run. See WarnOfPossibleEnd.
   bool MayHaveMissedEnd() const;
+  // Whether there have been other workers, and all that are absent have drained or are forgotten.
+  bool HaveAbsentWorkersLeft() const;
   std::optional<Time> FindTakeoverTime() const;
 
   Context& context_;

@@ -1,0 +1,41 @@
+"""Workers take over a stage that they have not seen since their restart."""
+
+from launched_run import ENDLESS_RUN, check_success, wait_until
+from test_site_loss import check_commits, wait_for_commits
+from worker_cluster import FixedAddressGroup
+
+SHORT_DELAYS = {"runtime.rebalance_delay_ms": 1000, "runtime.replay_delay_ms": 1000}
+
+
+def restart_east_alone(run, east, west):
+    """`east` has the names of the workers of stage 0, and `west` those of stage 1."""
+    group = FixedAddressGroup(run, {**ENDLESS_RUN, "training.steps": 100000000}, names=east + west)
+    group.start_workers(dict.fromkeys(east, 0), "--set=runtime.rebalance_delay_ms=0",
+                        site="east", join=group.names)
+    group.start_workers(dict.fromkeys(west, 1), "--set=runtime.rebalance_delay_ms=0",
+                        site="west", join=group.names)
+    for name in group.names:
+        wait_until(lambda: run.read_events(name, "update"), f"{name} has applied an update")
+    for name in east:
+        wait_for_commits(group, name, 10)
+        wait_until((group.get_directory(name) / "commit_timing").exists, f"{name} has its timing")
+    group.kill(*group.names)
+    group.edit_config(SHORT_DELAYS)
+    group.start_workers(dict.fromkeys(east, 0), site="east")
+    return group
+
+
+def test_a_restarted_minority_takes_over_far_from_the_end(run):
+    group = restart_east_alone(run, "ab", "cde")
+    wait_for_commits(group, "a", 10)
+    check_commits(group, "a")
+
+
+def test_the_restarted_survivor_of_two_takes_over_once_the_other_is_forgotten(run):
+    group = restart_east_alone(run, "a", "b")
+    group.wait_for_status("a", lambda status: any(
+        worker["name"] == "b" and worker["state"] == "unreachable" for worker in status["workers"]),
+        "b is unreachable")
+    check_success(group.query("forget", "a", "b"))
+    wait_for_commits(group, "a", 10)
+    check_commits(group, "a")
