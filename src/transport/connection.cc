@@ -139,7 +139,7 @@ Task<> Connection::Authenticate(const TlsContext& context, Role role) {
     if (result == 1) break;
     co_await WaitForSocket(tcp::socket::wait_read);
   }
-  if (SSL_session_reused(ssl_.get()) != 1) throw MismatchError("the peer did not use the secret");
+  if (SSL_session_reused(ssl_.get()) != 1) throw SecretMismatchError("the peer did not use the secret");
   SSL_set_default_read_buffer_len(ssl_.get(), kReadBufferBytes);
 }
 
@@ -283,7 +283,7 @@ void Connection::CheckNeedsInput(int result) const {
   if (ssl_error == SSL_ERROR_SYSCALL) throw Error("{}", std::strerror(system_error));
   if (ssl_error != SSL_ERROR_SSL) throw Error("{}", kEndOfFileReason);
   const auto code = ERR_peek_error();
-  if (IsSecretMismatch(ERR_GET_REASON(code))) throw MismatchError("the secrets differ");
+  if (IsSecretMismatch(ERR_GET_REASON(code))) throw SecretMismatchError("the secrets differ");
   const char* const reason = ERR_reason_error_string(code);
   throw Error("TLS: {}", reason != nullptr ? reason : "unknown error");
 }

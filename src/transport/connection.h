@@ -22,6 +22,13 @@ class MismatchError : public Error {
   using Error::Error;
 };
 
+// The TLS handshake has failed as it does between different secrets. That is not authenticated:
+// whoever answers at the address, or is on the path, can cause it.
+class SecretMismatchError : public MismatchError {
+ public:
+  using MismatchError::MismatchError;
+};
+
 // Frames over one TLS connection. One task may read while another writes; both keep the connection
 // alive with a shared_ptr. Every failure is an Error.
 class Connection : public std::enable_shared_from_this<Connection> {
@@ -44,7 +51,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   Task<> ConnectEndpoints(std::vector<asio::ip::tcp::endpoint> endpoints, int socket_buffer_bytes);
   // Takes the same route as `other`, which is connected, without a lookup or failed attempts.
   Task<> ConnectSocketLike(const Connection& other);
-  // Throws MismatchError if the secrets differ. `context` must outlive the handshake.
+  // Throws SecretMismatchError if the secrets differ. `context` must outlive the handshake.
   Task<> Authenticate(const TlsContext& context, Role role);
 
   asio::any_io_executor GetExecutor() { return socket_.get_executor(); }

@@ -34,7 +34,8 @@ inline constexpr const char* kLocalDisconnectReason = "closed by this worker";
 // Of the failures at the machines of one host name, the first in this order is reported.
 enum class ConnectFailure : uint8_t {
   kUnreachable,  // A later attempt may succeed.
-  kMismatch,     // The worker there has another secret, run or protocol version.
+  kOtherSecret,  // See SecretMismatchError.
+  kMismatch,     // The worker there has this secret, but another run or protocol version.
   kDeclined,     // The worker there has answered, and TransportListener::OnHello has declined it.
   kSelf,         // The address leads to this process, and is not dialled again.
 };

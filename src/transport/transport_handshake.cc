@@ -157,6 +157,8 @@ Task<std::optional<Transport::DialFailure>> Transport::DialMachine(DialTarget ta
       co_await SleepFor(kRetryInterval);
       if (peers_.contains(name)) co_return std::nullopt;
     }
+  } catch (const SecretMismatchError& error) {
+    failure = {ConnectFailure::kOtherSecret, error.what()};
   } catch (const MismatchError& error) {
     failure = {ConnectFailure::kMismatch, error.what()};
   } catch (const DeclinedError& error) {

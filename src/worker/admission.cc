@@ -74,6 +74,10 @@ void Admission::RecordAnswer(const std::string& address) {
 
 void Admission::OnConnectFailed(const std::string& address, ConnectFailure failure,
                                 const std::string& reason, Time now) {
+  // The address may have been reused for another job. That proves nothing about this worker.
+  if (failure == ConnectFailure::kOtherSecret) {
+    failure = is_restart_ ? ConnectFailure::kUnreachable : ConnectFailure::kMismatch;
+  }
   Attempts& attempts = attempts_by_address_.at(address);
   if (std::exchange(attempts.is_pending, false) && now < attempts.start_time + kMaxAnswerDelay) {
     unanswered_count_ = std::max(unanswered_count_ - 1, 0);  // It may have been reset meanwhile.

@@ -23,8 +23,8 @@ class Admission {
   // each takes them in its own order, and backs off exponentially while attempts get no answer.
   std::optional<std::string> SelectAddress(Time now);
 
-  // Throws Error once a mismatch has persisted, unless the worker is known to have the right
-  // secret, and has another address left.
+  // Throws Error once a mismatch has persisted, unless this is a restart with another address left.
+  // For a restart, an address with another secret is only unreachable.
   void OnConnectFailed(const std::string& address, ConnectFailure failure,
                        const std::string& reason, Time now);
 

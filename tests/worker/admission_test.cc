@@ -47,6 +47,19 @@ TEST(AdmissionTest, OfTwoMismatchedWorkersTheLaterOneFailsFirst) {
                "cannot join later:1");
 }
 
+TEST(AdmissionTest, AnotherSecretEndsOnlyAWorkerWithoutAStoredRun) {
+  Admission stored({"reused:1"}, /*can_work_alone=*/true, /*random_seed=*/0, /*is_restart=*/true);
+  for (const Time now : {0s, 2s, 60s}) {
+    stored.OnConnectFailed("reused:1", ConnectFailure::kOtherSecret, "secret", now);
+    EXPECT_TRUE(stored.MayStartWithoutSession());
+  }
+  Admission empty({"reused:1"}, /*can_work_alone=*/true);
+  empty.OnConnectFailed("reused:1", ConnectFailure::kOtherSecret, "secret", 0s);
+  EXPECT_FALSE(empty.MayStartWithoutSession());
+  EXPECT_ERROR(Error, empty.OnConnectFailed("reused:1", ConnectFailure::kOtherSecret, "secret", 2s),
+               "cannot join reused:1: secret");
+}
+
 // Dials for `duration`, with each attempt failing after `failure_delay`. Returns the attempts.
 std::vector<std::pair<Time, std::string>> ListFailingAttempts(uint64_t random_seed,
                                                               Duration duration,
