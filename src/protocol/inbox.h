@@ -29,6 +29,9 @@ class Inbox {
     return entry != nullptr && IsCurrent(sender, *entry) ? &entry->message : nullptr;
   }
 
+  // Requires that Find returns a message of `sender`.
+  Time GetReceiveTime(const WorkerName& sender) const { return entries_.at(sender).receive_time; }
+
   // Calls `visit(worker_info, message)` for each message that Find would return.
   template <typename Visitor>
   void ForEach(Visitor visit) const {

@@ -17,12 +17,16 @@ MachineDefect DrawDefect(World& world) {
 // A stage's only machine is not audited, so every stage keeps a running healthy replica.
 class FaultyMachineCampaign {
  public:
-  explicit FaultyMachineCampaign(Cluster& cluster) : cluster_(cluster) {}
+  FaultyMachineCampaign(Cluster& cluster, bool has_reboots)
+      : cluster_(cluster), has_reboots_(has_reboots) {}
 
   void RunToEnd() {
     world_.Trace("", "machine defect {}", static_cast<int>(defect_));
     for (Machine* worker : ListFaulty()) InjectDefect(*worker);
-    for (Machine* machine : healthy_) cluster_.StartWorker(*machine);
+    for (Machine* machine : healthy_) {
+      if (has_reboots_) machine->physical_machine = machine->worker.name;
+      cluster_.StartWorker(*machine);
+    }
     WaitForCommit();
     while (checker_.GetCommitStep() < cluster_.oracle().GetFinalStep()) {
       for (Machine* worker : ListFaulty()) cluster_.StartWorker(*worker);
@@ -45,7 +49,7 @@ class FaultyMachineCampaign {
   }
 
   void InjectDefect(Machine& worker) const {
-    worker.physical_machine = "faulty";
+    worker.physical_machine = boot_id_;
     InjectMachineDefect(worker, defect_);
   }
 
@@ -60,8 +64,19 @@ class FaultyMachineCampaign {
       if (kind == 0) cluster_.ReplaceDisk(*worker, {});
       if (kind == 1) RenameWorker(*worker);
     }
+    if (has_reboots_ && workers.size() == ListFaulty().size()) return RebootMachine();
     if (world_.random.DrawBool(0.3)) return;
     for (Machine* worker : ListFaulty()) cluster_.StartWorker(*worker);
+  }
+
+  // The workers return one after another.
+  void RebootMachine() {
+    boot_id_ = fmt::format("faulty-boot{}", ++reboot_count_);
+    for (Machine* worker : ListFaulty()) {
+      worker->physical_machine = boot_id_;
+      cluster_.RunFor(world_.DrawDuration(0s, world_.random.DrawElement<Duration>({100ms, 3s})));
+      cluster_.StartWorker(*worker);
+    }
   }
 
   void RenameWorker(Machine& worker) {
@@ -86,12 +101,15 @@ class FaultyMachineCampaign {
   }
 
   Cluster& cluster_;
+  const bool has_reboots_;
   World& world_ = cluster_.world();
   SafetyChecker& checker_ = cluster_.checker();
   const MachineDefect defect_ = DrawDefect(world_);
   const MachineList healthy_ = cluster_.ListMachines(
       [this](const Machine& machine) { return !world_.scenario.IsFaulty(machine.worker.name); });
   int rename_count_ = 0;
+  int reboot_count_ = 0;
+  std::string boot_id_ = "faulty";
 };
 
 }  // namespace
@@ -118,6 +136,8 @@ void AddFaultyMachine(Scenario& scenario, SeededRandom& random) {
   }
 }
 
-void RunFaultyMachineCampaign(Cluster& cluster) { FaultyMachineCampaign(cluster).RunToEnd(); }
+void RunFaultyMachineCampaign(Cluster& cluster, bool has_reboots) {
+  FaultyMachineCampaign(cluster, has_reboots).RunToEnd();
+}
 
 }  // namespace farpipe::simulation

@@ -37,12 +37,17 @@ void ReportCrash(int signal_number) {
   std::signal(signal_number, SIG_DFL);
 }
 
+bool HasFaultyMachine(HardwareFaults faults) {
+  return faults == HardwareFaults::kFaultyMachine ||
+         faults == HardwareFaults::kRebootingFaultyMachine;
+}
+
 // Returns the failure, or an empty string.
-std::string RunCampaign(Cluster& cluster, bool has_faulty_machine) {
+std::string RunCampaign(Cluster& cluster, HardwareFaults hardware_faults) {
   try {
     const bool has_faulty_worker = !cluster.world().scenario.faulty_worker.empty();
-    if (has_faulty_machine) {
-      RunFaultyMachineCampaign(cluster);
+    if (HasFaultyMachine(hardware_faults)) {
+      RunFaultyMachineCampaign(cluster, hardware_faults == HardwareFaults::kRebootingFaultyMachine);
     } else {
       has_faulty_worker ? RunWrongBitsCampaign(cluster) : RunFaultCampaign(cluster);
     }
@@ -70,13 +75,13 @@ std::string RunForkSeed(const Scenario& scenario, const Oracle& oracle, uint64_t
 
 // Returns the failure, or an empty string.
 std::string RunMemorySeed(Scenario scenario, const Oracle& oracle, uint64_t seed,
-                          TraceLevel trace_level, bool has_faulty_machine) {
+                          TraceLevel trace_level, HardwareFaults hardware_faults) {
   SeededRandom random({kMemoryStream, seed});
   LimitMemory(scenario, random);
   Cluster cluster(std::move(scenario), oracle, seed, trace_level);
   ApplyMemoryPressure(cluster, random);
   cluster.world().Trace("", "CAMPAIGN WITH LITTLE MEMORY");
-  const std::string failure = RunCampaign(cluster, has_faulty_machine);
+  const std::string failure = RunCampaign(cluster, hardware_faults);
   if (failure.empty()) return "";
   if (trace_level != TraceLevel::kNone) cluster.TraceStatus();
   return fmt::format("with little memory: {}", failure);
@@ -133,7 +138,7 @@ void RunSeed(uint64_t seed, const Oracle& oracle, TraceLevel trace_level,
   Scenario scenario = DrawScenario(*oracle.definition, random);
   if (seed % kStandbySitesSeedInterval == 0) UseStandbySites(scenario, random);
   scenario.thresholds.always_divides_updates = divides_updates;
-  const bool has_faulty_machine = hardware_faults == HardwareFaults::kFaultyMachine;
+  const bool has_faulty_machine = HasFaultyMachine(hardware_faults);
   if (has_faulty_machine) {
     AddFaultyMachine(scenario, random);
   } else if (hardware_faults == HardwareFaults::kFaultyWorker ||
@@ -152,7 +157,7 @@ void RunSeed(uint64_t seed, const Oracle& oracle, TraceLevel trace_level,
   if (has_slow_network) {
     cluster.network().LimitMachineRate(random.DrawElement(cluster.ListMachines())->worker.name, 10);
   }
-  const std::string failure = RunCampaign(cluster, has_faulty_machine);
+  const std::string failure = RunCampaign(cluster, hardware_faults);
   if (trace_level != TraceLevel::kNone) cluster.TraceStatus();
   const Scenario& used_scenario = cluster.world().scenario;
   const bool has_forks = !has_faulty_machine && seed % kForkSeedInterval == 0;
@@ -160,7 +165,7 @@ void RunSeed(uint64_t seed, const Oracle& oracle, TraceLevel trace_level,
       has_forks ? RunForkSeed(used_scenario, oracle, seed, trace_level) : "";
   const std::string memory_failure =
       seed % kMemorySeedInterval == 0
-          ? RunMemorySeed(used_scenario, oracle, seed, trace_level, has_faulty_machine)
+          ? RunMemorySeed(used_scenario, oracle, seed, trace_level, hardware_faults)
           : "";
   const bool has_drains = !has_faulty_machine && used_scenario.faulty_worker.empty() &&
                           seed % kForkSeedInterval == kDrainSeedRemainder;

@@ -16,10 +16,11 @@ struct SeedResults {
 };
 
 enum class HardwareFaults : uint8_t {
-  kSomeSeeds,      // Some seeds have a worker that computes wrong bits.
-  kFaultyWorker,   // Every seed has one.
-  kFaultyMachine,  // Every seed runs RunFaultyMachineCampaign.
-  kLostSites,      // Every seed runs RunSiteLossCampaign.
+  kSomeSeeds,               // Some seeds have a worker that computes wrong bits.
+  kFaultyWorker,            // Every seed has one.
+  kFaultyMachine,           // Every seed runs RunFaultyMachineCampaign.
+  kRebootingFaultyMachine,  // The same, with reboots.
+  kLostSites,               // Every seed runs RunSiteLossCampaign.
 };
 
 // Runs the random scenario of each seed in [first_seed, first_seed + seed_count). A seed's outcome

@@ -45,9 +45,13 @@ int RunCommand(int argc, char** argv) {
          "Give every seed a faulty machine with several workers, which return under new names")
       ->excludes("--faulty-worker");
   app.add_flag_callback(
+         "--rebooting-machine", [&] { hardware_faults = HardwareFaults::kRebootingFaultyMachine; },
+         "As --faulty-machine, but that machine also reboots, which changes its ID")
+      ->excludes("--faulty-worker", "--faulty-machine");
+  app.add_flag_callback(
          "--lost-sites", [&] { hardware_faults = HardwareFaults::kLostSites; },
          "Lose, split and restore whole sites, whose stages the other sites must take over")
-      ->excludes("--faulty-worker", "--faulty-machine");
+      ->excludes("--faulty-worker", "--faulty-machine", "--rebooting-machine");
   app.add_option("--site-loss-costs", site_loss_config,
                  "Measure what faults of sites cost this job instead, for --count seeds")
       ->check(CLI::IsMember({"fenmark", "fenmark-linkbound", "fenmark-1300m"}));

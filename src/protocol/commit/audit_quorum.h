@@ -24,8 +24,7 @@ class AuditQuorum {
   bool IsMetBy(const std::map<WorkerName, Vote>& votes) const {
     if (evidence_.SpansMachines(votes)) return true;
     if (unaudited_replica_ != nullptr && votes.contains(*unaudited_replica_)) return true;
-    return votes.size() >= 2 && accepts_one_machine_ &&
-           evidence_.AreOnOneMachine(votes.begin()->first, evidence_.replicas.front().name);
+    return accepts_one_machine_ && evidence_.HasTwoOnStageMachine(votes);
   }
 
  private:
@@ -46,8 +45,7 @@ bool IsMajority(const StageEvidence& evidence, const std::map<WorkerName, Vote>&
   const auto is_on_stage_machine = [&](const WorkerName& worker) {
     return evidence.AreOnOneMachine(worker, evidence.replicas.front().name);
   };
-  return votes.size() >= 2 && HasOneMachine(evidence) &&
-         is_on_stage_machine(votes.begin()->first) &&
+  return HasOneMachine(evidence) && evidence.HasTwoOnStageMachine(votes) &&
          std::all_of(voters.begin(), voters.end(), is_on_stage_machine);
 }
 

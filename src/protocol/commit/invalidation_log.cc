@@ -97,6 +97,14 @@ void InvalidationLog::AddSuspects(const std::set<WorkerName>& workers, Stage sta
   }
 }
 
+void InvalidationLog::ExtendSuspicions(MachineId earlier_id, MachineId current_id) {
+  for (auto& [worker, suspicion] : suspicions_) {
+    const bool is_cleared = suspicion.version % 2 == 0 && suspicion.stages.empty();
+    if (is_cleared || !suspicion.machine_ids.contains(earlier_id)) continue;
+    context_.has_completion |= suspicion.machine_ids.insert(current_id).second;
+  }
+}
+
 void InvalidationLog::RecordExcludedWorker(const WorkerInfo& worker) {
   // A later record of that name may be that of a replacement on a healthy machine.
   const Suspicion* known = FindOrNull(suspicions_, worker.name);

@@ -38,6 +38,8 @@ class InvalidationLog {
   // `workers` disagree with each other, or with a worker that is not known.
   void AddSuspects(const std::set<WorkerName>& workers, Stage stage, Step step,
                    const std::map<WorkerName, MachineId>& machines = {});
+  // A machine has rebooted, so the suspicions of its earlier ID apply to its current one too.
+  void ExtendSuspicions(MachineId earlier_id, MachineId current_id);
   // `worker` has passed an audit in `stage`. A fault may affect only some computations, so it
   // remains a suspect in the other stages of its disputes.
   void ClearSuspect(const WorkerName& worker, Stage stage);

@@ -22,7 +22,7 @@ constexpr Duration kSecondGuestTimeout = seconds(10);
 StateEvidence ReduceToTwoAuthors(const StageEvidence& evidence, const StateEvidence& state) {
   const auto first = state.authors.begin();
   const auto second = std::find_if(first, std::prev(state.authors.end()), [&](const auto& author) {
-    return !evidence.AreOnOneMachine(author.first, first->first);
+    return evidence.AreOnTwoMachines(author.first, first->first);
   });
   StateEvidence reduced{state.info, {*first, *second}};
   reduced.info.metrics = {};
@@ -135,9 +135,7 @@ void StageCommitter::CollectEvidence(Step base_step) {
     has_lagging_worker_ = false;
     for (const WorkerInfo* worker : membership_.ListReachable()) {
       if (worker->disk_error.empty()) evidence_.working_disks[worker->name] = worker->site;
-      if (worker->machine_id != kUnsharedMachine) {
-        evidence_.machines[worker->name] = worker->machine_id;
-      }
+      machine_tracker_.ObserveWorker(*worker);
       if ((worker->DelaysCommits() || worker->is_reserve) && worker->has_home_stage &&
           worker->stage == stage_ && worker->ready && !worker->is_paused && !worker->job_failure) {
         delaying_workers_.push_back(worker->name);
@@ -145,6 +143,7 @@ void StageCommitter::CollectEvidence(Step base_step) {
       }
     }
   }
+  machine_tracker_.ObserveReports(inboxes_);
   CollectStates();
   CollectReplicas();
   second_guest_wait_time_ = NeedsSecondGuest()

@@ -8,6 +8,7 @@
 #include "protocol/commit/audit.h"
 #include "protocol/commit/commit_rule.h"
 #include "protocol/commit/invalidation_log.h"
+#include "protocol/commit/machine_tracker.h"
 #include "protocol/durability/second_site.h"
 #include "protocol/inbox.h"
 #include "protocol/storage/ledger.h"
@@ -91,6 +92,7 @@ class StageCommitter {
   StageEvidence evidence_;
   // Recently agreed states with two of their authors, whose votes outlast their copies in memory.
   std::map<Step, StateEvidence> audited_states_;
+  MachineTracker machine_tracker_{context_, evidence_, audited_states_};
   std::optional<uint64_t> membership_version_;  // Of `evidence_.working_disks`.
   // The home replicas that have withdrawn, delay commits or are reserves, as of
   // `membership_version_`.

@@ -58,10 +58,17 @@ void NodeMetadata::OnStoreOpened(ByteSpan bytes) {
   if (bytes.empty()) return;
   saved_ = ParseContents(bytes, context_.options.directory_id);
   RestoreUnauditedSteps();
+  // Under another name, address or path, the directory may have moved to a replacement.
+  if (context_.GetMachineId() != kUnsharedMachine && saved_.machine_key != kUnsharedMachine &&
+      saved_.machine_key != GetOwnMachineKey() &&
+      saved_.directory_id == context_.options.directory_id) {
+    earlier_machine_id_ = saved_.machine_key;
+  }
   sites_.AddSites(saved_.known_sites);
   // Releases before 0.4.0 stored the sites only there.
   for (const RosterEntry& entry : ParseMembership(bytes).roster) sites_.AddSites({entry.site});
   invalidations_.MergeSuspicions(saved_.suspicions);
+  ExtendSuspicions();
   std::set<Invalidation> stored;
   for (const auto& [excluded, step] : saved_.invalidations) {
     Invalidation invalidation{excluded, step};
@@ -76,7 +83,13 @@ void NodeMetadata::OnStoreOpened(ByteSpan bytes) {
   overlay_.dialer().AddSeedAddresses(saved_.addresses);
 }
 
+void NodeMetadata::ExtendSuspicions() {
+  if (earlier_machine_id_)
+    invalidations_.ExtendSuspicions(*earlier_machine_id_, GetOwnMachineKey());
+}
+
 void NodeMetadata::SaveChanges() {
+  ExtendSuspicions();
   if (!disk_.IsOpen() || is_saving_ || !disk_.IsRetryDue()) return;
   Contents contents{.suspicions = invalidations_.suspicions(),
                     .directory_id = context_.options.directory_id,
@@ -98,7 +111,8 @@ void NodeMetadata::SaveChanges() {
       contents.invalidations == saved_.invalidations && contents.suspicions == saved_.suspicions &&
       contents.interrupted_process_count == saved_.interrupted_process_count &&
       contents.hung_job_name == saved_.hung_job_name &&
-      contents.known_sites == saved_.known_sites && unaudited_steps_.IsSaved();
+      contents.known_sites == saved_.known_sites && unaudited_steps_.IsSaved() &&
+      (!earlier_machine_id_ || saved_.machine_key == GetOwnMachineKey());
   if (context_.now < next_address_time_ && are_findings_saved) return;
   next_address_time_ =
       context_.now +

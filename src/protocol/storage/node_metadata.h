@@ -73,6 +73,8 @@ class NodeMetadata {
   }
   // Moves the unaudited steps of earlier releases out of `saved_.suspicions`.
   void RestoreUnauditedSteps();
+  // A suspicion from before the reboot may be known only to the peers, so each round calls it.
+  void ExtendSuspicions();
 
   Context& context_;
   Overlay& overlay_;
@@ -83,6 +85,7 @@ class NodeMetadata {
   SiteTracker& sites_;
   Contents saved_;  // Without its roster, which grows with the cluster.
   Digest saved_roster_digest_ = ComputeDigest(Serialize(std::vector<RosterEntry>()));
+  std::optional<MachineId> earlier_machine_id_;  // Of this machine, before its last reboot.
   bool is_saving_ = false;
   Time next_address_time_ = Time::min();
 };
