@@ -37,7 +37,8 @@ std::string FormatShellCommand(const std::vector<std::string>& arguments) {
   return command;
 }
 
-void RestartProcess(std::vector<std::string> arguments, const std::set<int>& kept_descriptors) {
+void RestartProcess(std::vector<std::string> arguments, std::string variable,
+                    const std::set<int>& kept_descriptors) {
   for (const auto& entry : std::filesystem::directory_iterator("/proc/self/fd")) {
     const int descriptor = std::stoi(entry.path().filename());
     if (descriptor > STDERR_FILENO && !kept_descriptors.contains(descriptor)) {
@@ -48,7 +49,11 @@ void RestartProcess(std::vector<std::string> arguments, const std::set<int>& kep
   pointers.reserve(arguments.size() + 1);
   for (std::string& argument : arguments) pointers.push_back(argument.data());
   pointers.push_back(nullptr);
-  execv("/proc/self/exe", pointers.data());
+  // setenv would race with other threads that read the environment, as getaddrinfo does.
+  std::vector<char*> environment = {variable.data()};
+  for (char** entry = environ; *entry != nullptr; ++entry) environment.push_back(*entry);
+  environment.push_back(nullptr);
+  execve("/proc/self/exe", pointers.data(), environment.data());
   throw Error("cannot restart this process: {}", std::strerror(errno));
 }
 

@@ -13,8 +13,9 @@ std::vector<std::string> ReadCommandLine();
 std::string FormatShellCommand(const std::vector<std::string>& arguments);
 
 // Replaces this process by the same build with `arguments`, even if its file has been replaced.
-// Closes every descriptor but the standard ones and `kept_descriptors`. Throws Error.
-[[noreturn]] void RestartProcess(std::vector<std::string> arguments,
+// Adds `variable`, which is "NAME=value", to its environment. Closes every descriptor but the
+// standard ones and `kept_descriptors`. Throws Error.
+[[noreturn]] void RestartProcess(std::vector<std::string> arguments, std::string variable,
                                  const std::set<int>& kept_descriptors);
 
 }  // namespace farpipe

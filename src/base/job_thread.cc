@@ -2,6 +2,8 @@
 
 #include <pthread.h>
 
+#include "base/cpu_time.h"
+
 namespace farpipe {
 
 JobThread::JobThread(const char* name) : thread_([this] { RunJobs(); }) {
@@ -35,6 +37,12 @@ bool JobThread::SubmitUnlessBacklogged(std::function<void()> job) {
 void JobThread::WaitUntilIdle(std::chrono::steady_clock::time_point deadline) {
   std::unique_lock lock(mutex_);
   changed_.wait_until(lock, deadline, [this] { return jobs_.empty() && !is_running_job_; });
+}
+
+double JobThread::GetCpuSeconds() {
+  clockid_t clock{};
+  pthread_getcpuclockid(thread_.native_handle(), &clock);
+  return ReadClockSeconds(clock);
 }
 
 void JobThread::RunJobs() {

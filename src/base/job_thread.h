@@ -23,6 +23,8 @@ class JobThread {
   bool SubmitUnlessBacklogged(std::function<void()> job);
   // Returns when no job is left, or at `deadline`.
   void WaitUntilIdle(std::chrono::steady_clock::time_point deadline);
+  // The CPU time of all its jobs, without that of other threads which they use.
+  double GetCpuSeconds();
 
  private:
   void RunJobs();

@@ -212,16 +212,32 @@ std::vector<RunLocator::Answer> RunLocator::AskSides(std::string_view request,
   return distinct_sides;
 }
 
+std::vector<RunLocator::Answer> RunLocator::FindOtherWorkers(const Answer& side,
+                                                             const Error& timeout) try {
+  std::vector<Endpoint> endpoints = ListEndpoints();
+  for (const StatusDocument& worker : side.status.at("workers")) {
+    if (worker.at("state") == "unreachable") continue;
+    endpoints.push_back({.address = worker.at("address"), .name = worker.at("name")});
+  }
+  std::erase_if(endpoints,
+                [&](const Endpoint& other) { return silent_addresses_.contains(other.address); });
+  return AskSides(kAlertsRequest, std::move(endpoints), /*needs_all_sides=*/false);
+} catch (const Error&) {
+  throw QueryTimeoutError("{}. No other worker answers, so the run may not have stopped",
+                          timeout.what());
+}
+
 void RunLocator::StopSides(const std::vector<Answer>& sides, std::vector<Endpoint>& endpoints,
-                           StatusDocument& status) const {
+                           StatusDocument& status) {
   for (const Answer& side : sides) {
     std::erase_if(endpoints, [&](const Endpoint& other) { return other.address == side.address; });
     try {
       MergeStopReply(client_.FetchStatusDocument(side.address, kStopRequest), status);
     } catch (const QueryFailedError&) {
       throw;
-    } catch (const QueryTimeoutError&) {
-      throw;
+    } catch (const QueryTimeoutError& error) {
+      silent_addresses_.insert(side.address);
+      StopSides(FindOtherWorkers(side, error), endpoints, status);
     } catch (const Error&) {
       // After an earlier request, the worker may have exited since its answer.
       if (status.is_null()) throw;

@@ -78,10 +78,13 @@ class RunLocator {
   // addresses that neither answer nor refuse to `silent_addresses_`.
   std::vector<Answer> AskSides(std::string_view request, std::vector<Endpoint> endpoints,
                                bool needs_all_sides);
+  // Returns answers of workers that can stop `side`, whose own worker has failed with `timeout`.
+  std::vector<Answer> FindOtherWorkers(const Answer& side, const Error& timeout);
   // Stops `sides`, and merges their replies into `status`. Leaves
-  // those in `endpoints` that must be checked again.
+  // those in `endpoints` that must be checked again. If a worker falls silent, another of its side
+  // is asked.
   void StopSides(const std::vector<Answer>& sides, std::vector<Endpoint>& endpoints,
-                 StatusDocument& status) const;
+                 StatusDocument& status);
 
   std::string target_;
   bool is_directory_ = false;

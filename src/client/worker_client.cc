@@ -1,6 +1,7 @@
 #include "client/worker_client.h"
 
 #include "base/serialize.h"
+#include "transport/long_message.h"
 #include "transport/query.h"
 
 namespace farpipe {
@@ -11,6 +12,10 @@ constexpr Duration kStatusTimeout = std::chrono::seconds(3);
 constexpr Duration kDiskQueueTimeout = std::chrono::seconds(10);
 constexpr Duration kSwitchTimeout = std::chrono::seconds(20);
 constexpr Duration kDiskTimeout = std::chrono::seconds(60);
+// Workers of releases before 0.4.0 report no progress while they save the steps for a stop.
+constexpr Duration kLegacyStopTimeout = std::chrono::hours(2);
+
+constexpr size_t kMinCompressedRequestBytes = size_t{16} << 10;
 
 // A worker that switches to a fork breaks its connections, and its next process accepts new ones.
 Bytes SendRepeatableQuery(const std::string& address, const TlsContext& context,
@@ -39,13 +44,18 @@ StatusDocument WorkerClient::FetchStatusDocument(const std::string& address,
   const Bytes bytes(request.begin(), request.end());
   const Bytes reply =
       request == kStopRequest
-          ? SendQuery(address, *tls_context_, bytes, kQueryHandlerTimeout, /*is_stable=*/true)
+          ? SendQuery(address, *tls_context_, bytes, kSwitchTimeout, /*is_stable=*/true,
+                      kLegacyStopTimeout)
           : SendRepeatableQuery(address, *tls_context_, bytes, kStatusTimeout, /*is_stable=*/true);
   return StatusDocument::parse(reply);
 }
 
 Bytes WorkerClient::SendOnRoute(const WorkerRoute& route, Bytes request, Duration timeout) const {
-  const Query query = AddressedQuery{route.name, route.is_relayed, std::move(request)};
+  if (request.size() >= kMinCompressedRequestBytes) {
+    request = Serialize(Query(CompressedQuery{CompressLongMessage(request)}));
+  }
+  const Query query = AddressedQuery{route.name, route.is_relayed, std::move(request),
+                                     timeout / std::chrono::milliseconds(1)};
   return SendRepeatableQuery(route.address, *tls_context_, Serialize(query), timeout);
 }
 
@@ -85,21 +95,21 @@ InputRecord WorkerClient::FetchInputs(const std::string& address) const {
 ForkInventory WorkerClient::FetchForkInventory(const WorkerRoute& route, bool delays_stop) const {
   const Query query = ForkInventoryQuery{delays_stop};
   return Deserialize<ForkInventory>(
-      SendOnRoute(route, Serialize(query), delays_stop ? 2 * kStatusTimeout : kSwitchTimeout),
+      DecompressLongMessage(
+          SendOnRoute(route, Serialize(query), delays_stop ? 2 * kStatusTimeout : kSwitchTimeout)),
       "inventory of worker " + route.name);
 }
 
 ForkCheck WorkerClient::CheckFork(const WorkerRoute& route, const RunHistory& history) const {
   return Deserialize<ForkCheck>(
-      SendOnRoute(route, Serialize(Query(ForkCheckQuery{history})), kQueryHandlerTimeout),
+      SendOnRoute(route, Serialize(Query(ForkCheckQuery{history})), kSwitchTimeout),
       "reply of worker " + route.name);
 }
 
 ForkDataReply WorkerClient::QueryForkData(const WorkerRoute& route,
                                           const ForkDataQuery& query) const {
-  return Deserialize<ForkDataReply>(
-      SendOnRoute(route, Serialize(Query(query)), kQueryHandlerTimeout),
-      "reply of worker " + route.name);
+  return Deserialize<ForkDataReply>(SendOnRoute(route, Serialize(Query(query)), kSwitchTimeout),
+                                    "reply of worker " + route.name);
 }
 
 void WorkerClient::StartFork(const WorkerRoute& route, const RunHistory& history,

@@ -66,11 +66,16 @@ struct AddressedQuery {
   WorkerName destination;
   bool is_relayed = false;  // Otherwise a receiver with another name refuses it.
   Bytes request;            // An empty one has an empty reply.
-  FARPIPE_FIELDS(destination, is_relayed, request)
+  int64_t timeout_ms = 0;   // The client leaves after this time without progress.
+  FARPIPE_FIELDS(destination, is_relayed, request, timeout_ms)
 };
-using Query =
-    std::variant<StatusQuery, CheckpointQuery, ForkInventoryQuery, ForkQuery, ForkCheckQuery,
-                 InputsQuery, AddressedQuery, LeaseQuery, PinQuery, ForgetQuery, ForkDataQuery>;
+struct CompressedQuery {
+  Bytes request;  // A result of CompressLongMessage.
+  FARPIPE_FIELDS(request)
+};
+using Query = std::variant<StatusQuery, CheckpointQuery, ForkInventoryQuery, ForkQuery,
+                           ForkCheckQuery, InputsQuery, AddressedQuery, LeaseQuery, PinQuery,
+                           ForgetQuery, ForkDataQuery, CompressedQuery>;
 
 struct WorkerRoute {
   WorkerName name;

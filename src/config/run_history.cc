@@ -4,6 +4,7 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
+#include <span>
 
 #include "base/error.h"
 #include "config/run_definition.h"
@@ -70,7 +71,8 @@ bool HasSameRuns(const RunHistory& left, const RunHistory& right) {
 
 bool ExtendsHistory(const RunHistory& history, const RunHistory& prefix) {
   return history.size() > prefix.size() &&
-         HasSameRuns({history.begin(), history.begin() + std::ssize(prefix)}, prefix);
+         std::ranges::equal(std::span(history).first(prefix.size()), prefix, {}, &RunRecord::run_id,
+                            &RunRecord::run_id);
 }
 
 bool AreRivalHistories(const RunHistory& left, const RunHistory& right) {

@@ -6,6 +6,7 @@
 
 #include "data/tokenizer_record.h"
 #include "fork/fork_definition.h"
+#include "fork/history_limits.h"
 #include "fork/stored_mixtures.h"
 #include "stage/run_inputs.h"
 
@@ -73,6 +74,7 @@ void ForkPlan::AppendFork(const RunCommit& commit, Step last_step, ForkResult& r
   CheckAbandonedChanges(fork);
   result.history.push_back(fork);
   result.history.back().listed_steps = result.expiring.steps;
+  CheckHistoryLimits(result.history);
 }
 
 std::optional<std::vector<int>> ForkPlan::FindNewLayers(int run_index) const {

@@ -65,7 +65,8 @@ using Message =
                  StageSummary, StatusRequest, StatusReply, ChunkBacklog, WorkerInfoRequest, Delta,
                  DeltaRefusal, LinkCredit, JoinRequest, Referral, Bundle, StageTimes, StageShares,
                  HostingAssignment, PinUpdate, StopRequest, NetworkProbe, RunSummary, RelayedQuery,
-                 RosterRequest, RosterUpdate, StoredStagesRequest, StoredStagesReply>;
+                 RosterRequest, RosterUpdate, StoredStagesRequest, StoredStagesReply,
+                 FileListRequest, FileListBlock>;
 
 template <typename... Types>
 bool HoldsAnyOf(const Message& message) {

@@ -90,6 +90,8 @@ void Node::Implementation::DispatchPacket(Packet packet, const SharedBytes& payl
       // The overlay consumes these.
       [](const WorkerInfoUpdate&) {},
       [](const WorkerInfoRequest&) {},
+      [](const FileListRequest&) {},
+      [](const FileListBlock&) {},
       [](const JoinRequest&) {},
       [](const Referral&) {},
       [](const NetworkProbe&) {},

@@ -188,7 +188,7 @@ void StatusReport::FillFromConfig(const Config& config) {
   // The node of a fork has the ID of the original run.
   if (config.history.size() > 1) {
     run.run_id = config.history.back().run_id;
-    line = SummarizeLine(config.history);
+    if (line.empty()) line = SummarizeLine(config.history);
   }
   const BoundarySettings& defaults = definition.compression.defaults;
   auto overrides = definition.compression.boundaries;

@@ -40,7 +40,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
   // Closes the connection after `timeout`, unless another call or ClearTimeout comes first.
   void SetTimeout(Duration timeout);
-  void ClearTimeout() { timer_.cancel(); }
+  // A new expiry also disarms a handler that is already queued, which cancel() does not.
+  void ClearTimeout() { timer_.expires_at(asio::steady_timer::time_point::max()); }
 
   // Call it before connecting. See LimitSegmentSize.
   void set_limits_segment_size(bool value) { limits_segment_size_ = value; }

@@ -68,7 +68,7 @@ struct JoinState {
                  is_new_run, join_addresses, is_crowded, retention)
 };
 
-// Sent by both ends of a control connection.
+// Sent by both ends of a control connection; see HelloExchange.
 struct Hello {
   WorkerName name;
   uint64_t incarnation = 0;

@@ -4,14 +4,19 @@
 #include <optional>
 
 #include "transport/handshake.h"
+#include "transport/long_message.h"
 
 namespace farpipe {
 namespace {
 
-// How long a client may leave one frame of the reply unread.
+using Clock = std::chrono::steady_clock;
+
+// How long a client may take for one block of the request or of the reply.
 constexpr Duration kServerTimeout = std::chrono::minutes(2);
 
 constexpr uint32_t kFirstStableQueryVersion = 5;
+// Clients from this version on accept reports of progress in a stable query.
+constexpr uint32_t kFirstStableProgressVersion = 11;
 
 // ReplyHeader::body_bytes of a progress report. Another header follows.
 constexpr uint64_t kProgressMarker = UINT64_MAX;
@@ -24,7 +29,7 @@ struct ReplyHeader {
 };
 
 Task<QueryReply> RunHandler(ConnectionPtr connection, const QueryHandler& handler,
-                            SharedBytes request) {
+                            SharedBytes request, bool sends_progress) {
   struct PendingReply {
     asio::steady_timer timer;
     std::optional<QueryReply> reply;
@@ -46,6 +51,7 @@ Task<QueryReply> RunHandler(ConnectionPtr connection, const QueryHandler& handle
     const std::optional<QueryReply> reply = std::exchange(pending->reply, std::nullopt);
     if (!reply) throw Error("a query was not answered in time");
     if (!reply->is_progress) co_return *reply;
+    if (!sends_progress) continue;
     connection->AppendMessage(ReplyHeader{"", kProgressMarker});
     connection->SetTimeout(kServerTimeout);
     co_await connection->Flush();
@@ -53,25 +59,37 @@ Task<QueryReply> RunHandler(ConnectionPtr connection, const QueryHandler& handle
   }
 }
 
-Task<> RunClient(ConnectionPtr connection, const std::string& address, const TlsContext& context,
-                 const Frame& request, Duration timeout, bool is_stable, Bytes& body) {
-  connection->SetTimeout(timeout);
-  co_await connection->ConnectSocket(address, std::string(), /*socket_buffer_bytes=*/0);
+struct ClientQuery {
+  std::string address;
+  SharedBytes request;
+  Duration timeout{};
+  bool is_stable = false;
+  Duration first_report_timeout{};
+};
+
+Task<> RunClient(ConnectionPtr connection, const TlsContext& context, const ClientQuery& query,
+                 Bytes& body, Clock::time_point& deadline) {
+  const auto set_timeout = [&](Duration timeout) {
+    deadline = Clock::now() + timeout;
+    connection->SetTimeout(timeout);
+  };
+  set_timeout(query.timeout);
+  co_await connection->ConnectSocket(query.address, std::string(), /*socket_buffer_bytes=*/0);
   co_await connection->Authenticate(context, Connection::Role::kClient);
-  connection->AppendMessage(
-      Greeting{.purpose = is_stable ? Greeting::Purpose::kStableQuery : Greeting::Purpose::kQuery});
-  connection->AppendFrame(request);
-  co_await connection->Flush();
+  connection->AppendMessage(Greeting{.purpose = query.is_stable ? Greeting::Purpose::kStableQuery
+                                                                : Greeting::Purpose::kQuery});
+  co_await WriteLongMessage(*connection, query.request, query.timeout);
   const auto version = co_await connection->ReadMessage<uint32_t>("protocol version");
-  if (!is_stable || version < kFirstStableQueryVersion) CheckProtocolVersion(version);
+  if (!query.is_stable || version < kFirstStableQueryVersion) CheckProtocolVersion(version);
+  set_timeout(query.first_report_timeout);
   ReplyHeader header{"", kProgressMarker};
   while (header.body_bytes == kProgressMarker) {
     header = co_await connection->ReadMessage<ReplyHeader>("query reply");
-    connection->SetTimeout(timeout);
+    set_timeout(query.timeout);
   }
   if (!header.error.empty()) throw QueryFailedError("{}", header.error);
   while (body.size() < header.body_bytes) {
-    connection->SetTimeout(timeout);
+    set_timeout(query.timeout);
     const Frame frame = co_await connection->ReadFrame();
     body.insert(body.end(), frame.payload.span().begin(), frame.payload.span().end());
   }
@@ -80,10 +98,12 @@ Task<> RunClient(ConnectionPtr connection, const std::string& address, const Tls
 
 }  // namespace
 
-Task<> ServeQuery(ConnectionPtr connection, QueryHandler handler) {
-  const Frame request = co_await connection->ReadFrame();
+Task<> ServeQuery(ConnectionPtr connection, uint32_t client_version, QueryHandler handler) {
+  Bytes request = co_await ReadLongMessage(*connection, kServerTimeout);
   connection->ClearTimeout();
-  const QueryReply reply = co_await RunHandler(connection, handler, request.header);
+  const bool sends_progress = client_version >= kFirstStableProgressVersion;
+  const SharedBytes shared_request(std::move(request));
+  const QueryReply reply = co_await RunHandler(connection, handler, shared_request, sends_progress);
   connection->AppendMessage(ReplyHeader{reply.error, reply.body.size()});
   size_t offset = 0;
   do {
@@ -97,14 +117,14 @@ Task<> ServeQuery(ConnectionPtr connection, QueryHandler handler) {
 }
 
 Bytes SendQuery(const std::string& address, const TlsContext& context, Bytes request,
-                Duration timeout, bool is_stable) {
-  const Frame frame{SharedBytes(std::move(request)), {}};
+                Duration timeout, bool is_stable, std::optional<Duration> first_report_timeout) {
+  const ClientQuery query{address, SharedBytes(std::move(request)), timeout, is_stable,
+                          first_report_timeout.value_or(timeout)};
   Bytes body;
-  const auto start_time = std::chrono::steady_clock::now();
+  Clock::time_point deadline;  // Of the next progress.
   asio::io_context io_context;
   const auto connection = std::make_shared<Connection>(asio::ip::tcp::socket(io_context));
-  SpawnTask(io_context.get_executor(),
-            RunClient(connection, address, context, frame, timeout, is_stable, body));
+  SpawnTask(io_context.get_executor(), RunClient(connection, context, query, body, deadline));
   try {
     io_context.run();
   } catch (const MismatchError& error) {
@@ -112,7 +132,7 @@ Bytes SendQuery(const std::string& address, const TlsContext& context, Bytes req
   } catch (const QueryFailedError& error) {
     throw QueryFailedError("worker at {}: {}", address, error.what());
   } catch (const Error& error) {
-    if (std::chrono::steady_clock::now() - start_time >= timeout) {
+    if (Clock::now() >= deadline) {
       throw QueryTimeoutError("worker at {}: {}", address, error.what());
     }
     throw Error("worker at {}: {}", address, error.what());

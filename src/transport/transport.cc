@@ -19,6 +19,7 @@ Transport::Transport(asio::io_context& io_context, TransportOptions options,
       options_(std::move(options)),
       listener_(listener),
       tls_context_(options_.secret),
+      hello_exchange_(std::make_shared<HelloExchange>(options_.run, GetHandshakeTimeout())),
       acceptor_(OpenListener(executor_, ParseAddress(options_.listen_address),
                              options_.socket_buffer_bytes)),
       listen_port_(acceptor_.local_endpoint().port()),
@@ -37,6 +38,7 @@ void Transport::Listen(const std::string& address, int inherited_descriptor) {
 
 void Transport::AcceptSessions(RunIdentity run) {
   options_.run = std::move(run);
+  hello_exchange_ = std::make_shared<HelloExchange>(options_.run, GetHandshakeTimeout());
   waiting_for_.clear();
 }
 

@@ -8,7 +8,7 @@
 #include <string>
 #include <vector>
 
-#include "transport/handshake.h"
+#include "transport/hello_exchange.h"
 #include "transport/network_threads.h"
 #include "transport/query.h"
 #include "transport/session.h"
@@ -134,12 +134,16 @@ class Transport {
   Task<> DialOnce(DialTarget target);
   Task<> DialBulkConnection(ConnectionPtr control, uint64_t session_id);
   Task<ConnectionPtr> ConnectSocket(DialTarget target);
+  // Leaves the greeting in the output buffer.
   Task<> GreetServer(ConnectionPtr connection, Greeting::Purpose purpose, uint64_t session_id);
+  Task<> ServeWorker(ConnectionPtr control, uint64_t session_id);
   void CheckWorkerVersion(uint32_t peer_version);
-  void AppendHello(Connection& connection) const;
+  // Omits what HelloExchange adds.
+  Hello CreateHello() const;
   void AddBulkConnection(uint64_t session_id, ConnectionPtr connection);
-  // Returns the peer's name. No session is open if the peer is this process or already connected.
-  Task<WorkerName> NegotiateSession(ConnectionPtr control, uint64_t session_id, bool is_dialled);
+  // No session is open afterwards if the peer is this process or already connected.
+  Task<> NegotiateSession(ConnectionPtr control, uint64_t session_id, const Hello& hello,
+                          bool is_dialled);
   Task<HandshakeVerdict> WaitForNameRelease(const WorkerName& name, const Peer& candidate);
   Task<HandshakeVerdict> ReadVerdict(Connection& control, const WorkerName& peer);
   Duration GetHandshakeTimeout() const;
@@ -149,6 +153,7 @@ class Transport {
   TransportOptions options_;
   TransportListener& listener_;
   const TlsContext tls_context_;
+  std::shared_ptr<const HelloExchange> hello_exchange_;  // Of `options_.run`.
   asio::ip::tcp::acceptor acceptor_;
   uint16_t listen_port_;
   std::string waiting_for_;

@@ -74,24 +74,16 @@ Task<> Transport::ServeConnection(tcp::socket socket) {
       co_return;
     }
     connection->AppendMessage(kProtocolVersion);
-    if (greeting.purpose == Greeting::Purpose::kControl) AppendHello(*connection);
-    const bool accepts_sessions = waiting_for_.empty();  // As the hello says.
     co_await connection->Flush();
     if (greeting.purpose == Greeting::Purpose::kControl) {
       CheckWorkerVersion(greeting.protocol_version);
-      if (accepts_sessions) {
-        co_await NegotiateSession(connection, greeting.session_id, /*is_dialled=*/false);
-      } else {
-        // A later fork may end what this worker waits for.
-        const auto hello = co_await connection->ReadMessage<Hello>("hello");
-        if (!IsOwnHello(hello, options_)) listener_.OnHello(hello, /*is_dialled=*/false);
-      }
+      co_await ServeWorker(connection, greeting.session_id);
     } else {
       if (greeting.purpose != Greeting::Purpose::kStableQuery) {
         CheckProtocolVersion(greeting.protocol_version);
       }
       const QueryHandler handler = std::bind_front(&TransportListener::OnQuery, &listener_);
-      co_await ServeQuery(connection, handler);
+      co_await ServeQuery(connection, greeting.protocol_version, handler);
     }
   } catch (const MismatchError& error) {
     listener_.OnClientRefused(client_host, error.what());
@@ -99,6 +91,22 @@ Task<> Transport::ServeConnection(tcp::socket socket) {
     // The client learns of the failure, and reports it.
   }
   unauthenticated_connections_.erase(arrival_index);
+}
+
+Task<> Transport::ServeWorker(ConnectionPtr control, uint64_t session_id) {
+  const std::shared_ptr<const HelloExchange> exchange = hello_exchange_;
+  bool accepts_sessions = false;  // As the hello says.
+  const std::function<Hello()> create_hello = [&] {
+    accepts_sessions = waiting_for_.empty();
+    return CreateHello();
+  };
+  const Hello hello = co_await exchange->AnswerClientHello(*control, create_hello);
+  if (accepts_sessions) {
+    co_await NegotiateSession(control, session_id, hello, /*is_dialled=*/false);
+  } else if (!IsOwnHello(hello, options_)) {
+    // A later fork may end what this worker waits for.
+    listener_.OnHello(hello, /*is_dialled=*/false);
+  }
 }
 
 // A host name may have an address for each of several workers. Each call opens at most one session.
@@ -174,9 +182,12 @@ Task<> Transport::DialOnce(DialTarget target) {
   const ConnectionPtr control = co_await ConnectSocket(target);
   SpawnTask(executor_, DialBulkConnection(control, session_id));
   co_await GreetServer(control, Greeting::Purpose::kControl, session_id);
+  const std::shared_ptr<const HelloExchange> exchange = hello_exchange_;
+  co_await exchange->WriteHello(*control, CreateHello());
   CheckWorkerVersion(co_await control->ReadMessage<uint32_t>("protocol version"));
-  const WorkerName name = co_await NegotiateSession(control, session_id, /*is_dialled=*/true);
-  names_by_address_[target.address] = name;
+  const Hello hello = co_await exchange->ReadServerHello(*control);
+  co_await NegotiateSession(control, session_id, hello, /*is_dialled=*/true);
+  names_by_address_[target.address] = hello.name;
 }
 
 Task<> Transport::DialBulkConnection(ConnectionPtr control, uint64_t session_id) {
@@ -185,6 +196,7 @@ Task<> Transport::DialBulkConnection(ConnectionPtr control, uint64_t session_id)
     bulk->SetTimeout(GetHandshakeTimeout());
     co_await bulk->ConnectSocketLike(*control);
     co_await GreetServer(bulk, Greeting::Purpose::kBulk, session_id);
+    co_await bulk->Flush();
     AddBulkConnection(session_id, bulk);
   } catch (const Error&) {
     // The task of the control connection fails too, and reports it.
@@ -210,8 +222,6 @@ Task<> Transport::GreetServer(ConnectionPtr connection, Greeting::Purpose purpos
                               uint64_t session_id) {
   co_await connection->Authenticate(tls_context_, Connection::Role::kClient);
   connection->AppendMessage(Greeting{.purpose = purpose, .session_id = session_id});
-  if (purpose == Greeting::Purpose::kControl) AppendHello(*connection);
-  co_await connection->Flush();
 }
 
 void Transport::CheckWorkerVersion(uint32_t peer_version) {
@@ -219,10 +229,16 @@ void Transport::CheckWorkerVersion(uint32_t peer_version) {
   CheckProtocolVersion(peer_version);
 }
 
-void Transport::AppendHello(Connection& connection) const {
-  const auto uptime = std::chrono::duration_cast<Duration>(Clock::now() - start_time_);
-  connection.AppendMessage(Hello{options_.name, options_.incarnation, uptime.count(), options_.run,
-                                 waiting_for_, listener_.GetJoinState()});
+Hello Transport::CreateHello() const {
+  const RunIdentity& run = options_.run;
+  return {.name = options_.name,
+          .incarnation = options_.incarnation,
+          .uptime_us = std::chrono::duration_cast<Duration>(Clock::now() - start_time_).count(),
+          .run = {.numerics_fingerprint = run.numerics_fingerprint,
+                  .data_digest = run.data_digest,
+                  .replay = run.replay},
+          .waiting_for = waiting_for_,
+          .join_state = listener_.GetJoinState()};
 }
 
 void Transport::AddBulkConnection(uint64_t session_id, ConnectionPtr connection) {
@@ -230,10 +246,9 @@ void Transport::AddBulkConnection(uint64_t session_id, ConnectionPtr connection)
   state_changed_.NotifyAll();
 }
 
-Task<WorkerName> Transport::NegotiateSession(ConnectionPtr control, uint64_t session_id,
-                                             bool is_dialled) {
-  const auto hello = co_await control->ReadMessage<Hello>("hello");
-  if (IsOwnHello(hello, options_)) co_return hello.name;
+Task<> Transport::NegotiateSession(ConnectionPtr control, uint64_t session_id, const Hello& hello,
+                                   bool is_dialled) {
+  if (IsOwnHello(hello, options_)) co_return;
   if (const std::string reason = listener_.OnHello(hello, is_dialled); !reason.empty()) {
     throw DeclinedError("{}", reason);
   }
@@ -276,7 +291,6 @@ Task<WorkerName> Transport::NegotiateSession(ConnectionPtr control, uint64_t ses
     peer.session = std::make_shared<Session>(executor_, control, bulk, options_.peer_timeout);
     OpenSession(hello.name, std::move(peer));
   }
-  co_return hello.name;
 }
 
 Task<HandshakeVerdict> Transport::WaitForNameRelease(const WorkerName& name,

@@ -6,6 +6,7 @@
 #include "store/process_locks.h"
 #include "store/retention_files.h"
 #include "store/run_directory.h"
+#include "transport/long_message.h"
 #include "transport/transport.h"
 #include "worker/fork_check.h"
 
@@ -19,6 +20,31 @@ constexpr std::chrono::milliseconds kDiscoveryPollInterval{50};
 constexpr std::chrono::seconds kProgressInterval{1};
 // Longer than the client waits for the other workers' inventories.
 constexpr std::chrono::seconds kForkStartTimeout{8};
+// A long disk job counts as progress until it has been blocked for this long.
+constexpr std::chrono::seconds kMaxBlockedDuration{60};
+
+Task<> ReportProgress(QueryResponder respond, std::function<bool()> is_progressing,
+                      std::shared_ptr<const bool> is_pending) {
+  while (true) {
+    co_await SleepFor(kProgressInterval);
+    if (!*is_pending) co_return;
+    if (is_progressing()) respond({.is_progress = true});
+  }
+}
+
+// Reports progress at once, and then at intervals while `is_progressing` holds, until the returned
+// responder is given the reply.
+QueryResponder StartProgressReports(asio::io_context& io_context, const QueryResponder& respond,
+                                    std::function<bool()> is_progressing) {
+  const auto is_pending = std::make_shared<bool>(true);
+  respond({.is_progress = true});
+  SpawnTask(io_context.get_executor(),
+            ReportProgress(respond, std::move(is_progressing), is_pending));
+  return [respond, is_pending](QueryReply reply) {
+    *is_pending &= reply.is_progress;
+    respond(std::move(reply));
+  };
+}
 
 QueryReply CreateDocumentReply(const StatusReport& report) {
   StatusDocument document = CreateStatusDocument(report);
@@ -42,7 +68,8 @@ void QueryServer::HandleRequest(const SharedBytes& request, const QueryResponder
   } else if (text == kAlertsRequest) {
     respond(CreateDocumentReply(callbacks_.get_status(false)));
   } else if (text == kStopRequest) {
-    stop_responders_.push_back(respond);
+    // StopSaver limits the time of the save.
+    stop_responders_.push_back(StartProgressReports(io_context_, respond, [] { return true; }));
     SpawnTask(io_context_.get_executor(), RequestStop());
   } else {
     std::visit([&](const auto& query) { this->HandleQuery(query, respond); },
@@ -117,10 +144,15 @@ void QueryServer::HandleQuery(const AddressedQuery& query, const QueryResponder&
     if (query.request.empty()) return respond({});
     HandleRequest(SharedBytes(Bytes(query.request)), respond);
   } else if (query.is_relayed) {
-    relay_.ForwardRequest(query.destination, Serialize(Query(query)), respond);
+    relay_.ForwardRequest(query.destination, Serialize(Query(query)),
+                          std::chrono::milliseconds(query.timeout_ms), respond);
   } else {
     respond({fmt::format("its name is {}, not {}", callbacks_.name, query.destination), {}});
   }
+}
+
+void QueryServer::HandleQuery(const CompressedQuery& query, const QueryResponder& respond) {
+  HandleRequest(SharedBytes(DecompressLongMessage(query.request)), respond);
 }
 
 void QueryServer::HandleQuery(StatusQuery /*query*/, const QueryResponder& respond) {
@@ -172,8 +204,8 @@ void QueryServer::HandleQuery(ForkInventoryQuery query, const QueryResponder& re
                           is_stopping = !stop_responders_.empty() || callbacks_.is_stopping()] {
     RunHistory history = forks.empty() ? ReadRunHistory(reader_.GetDirectory()) : forks;
     AddRecordedMixtures(reader_.GetDirectory(), history);
-    return SharedBytes(
-        Serialize(ForkInventory{history, ReadInventory(reader_), step, is_stopping}));
+    return SharedBytes(CompressLongMessage(
+        Serialize(ForkInventory{history, ReadInventory(reader_), step, is_stopping})));
   };
   if (query.delays_stop) fork_deadline_ = std::chrono::steady_clock::now() + kForkStartTimeout;
   SubmitDiskJob(read_disk, respond);
@@ -221,15 +253,15 @@ void QueryServer::HandleQuery(const PinQuery& query, const QueryResponder& respo
 }
 
 void QueryServer::HandleQuery(const ForkCheckQuery& query, const QueryResponder& respond) {
-  SubmitDiskJob([options = callbacks_.get_fork_options(),
-                 query] { return SharedBytes(Serialize(CheckFork(options, query.history))); },
-                respond);
+  SubmitLongDiskJob([options = callbacks_.get_fork_options(),
+                     query] { return SharedBytes(Serialize(CheckFork(options, query.history))); },
+                    respond);
 }
 
 void QueryServer::HandleQuery(const ForkDataQuery& query, const QueryResponder& respond) {
-  SubmitDiskJob([options = callbacks_.get_fork_options(),
-                 query] { return SharedBytes(Serialize(AnswerForkDataQuery(options, query))); },
-                respond);
+  SubmitLongDiskJob([options = callbacks_.get_fork_options(),
+                     query] { return SharedBytes(Serialize(AnswerForkDataQuery(options, query))); },
+                    respond);
 }
 
 void QueryServer::HandleQuery(const ForgetQuery& query, const QueryResponder& respond) const {
@@ -248,6 +280,19 @@ std::function<void()> QueryServer::CreateDiskJob(std::function<SharedBytes()> re
     }
     asio::post(io_context_, [respond = std::move(respond), reply] { respond(reply); });
   };
+}
+
+// A thread that waits for a hung disk uses no CPU time.
+void QueryServer::SubmitLongDiskJob(std::function<SharedBytes()> read_disk,
+                                    const QueryResponder& respond) {
+  auto is_progressing = [this, cpu_seconds = 0.0,
+                         run_time = std::chrono::steady_clock::now()]() mutable {
+    const auto now = std::chrono::steady_clock::now();
+    const double current = disk_thread_.GetCpuSeconds();
+    if (std::exchange(cpu_seconds, current) != current) run_time = now;
+    return now < run_time + kMaxBlockedDuration;
+  };
+  SubmitDiskJob(std::move(read_disk), StartProgressReports(io_context_, respond, is_progressing));
 }
 
 void QueryServer::SubmitDiskJob(std::function<SharedBytes()> read_disk,

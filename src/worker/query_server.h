@@ -63,6 +63,7 @@ class QueryServer {
   // Runs on the disk thread. The progress of one job counts for those that wait behind it.
   void ReportDiskProgress();
   void HandleQuery(const AddressedQuery& query, const QueryResponder& respond);
+  void HandleQuery(const CompressedQuery& query, const QueryResponder& respond);
   void HandleQuery(StatusQuery query, const QueryResponder& respond);
   void HandleQuery(const CheckpointQuery& query, const QueryResponder& respond);
   void HandleQuery(InputsQuery query, const QueryResponder& respond);
@@ -77,6 +78,8 @@ class QueryServer {
   std::function<void()> CreateDiskJob(std::function<SharedBytes()> read_disk,
                                       QueryResponder respond);
   void SubmitDiskJob(std::function<SharedBytes()> read_disk, const QueryResponder& respond);
+  // For a job that may read a whole corpus. It reports progress while it runs.
+  void SubmitLongDiskJob(std::function<SharedBytes()> read_disk, const QueryResponder& respond);
   // Calls `on_collected` once the leaders have had the time to answer.
   void CollectStatus(std::function<void(const StatusReport&)> on_collected);
 

@@ -13,6 +13,7 @@
 #include "base/command_line.h"
 #include "base/serialize.h"
 #include "store/process_locks.h"
+#include "transport/long_message.h"
 
 namespace farpipe {
 namespace {
@@ -50,13 +51,14 @@ void RestartWorker(const WorkerOptions& options, const std::string& listen_addre
                            listen_address,
                            listen_descriptor,
                            ListProcessLocks()};
-  const std::vector<int> pipes = WriteToPipes(Serialize(state));
-  setenv(kDescriptorVariable, fmt::format("{}", fmt::join(pipes, " ")).c_str(), /*overwrite=*/1);
+  const std::vector<int> pipes = WriteToPipes(CompressLongMessage(Serialize(state)));
   std::set<int> kept_descriptors = {options.report_descriptor, options.fault_descriptor,
                                     listen_descriptor};
   kept_descriptors.insert(pipes.begin(), pipes.end());
   kept_descriptors.insert(state.lock_descriptors.begin(), state.lock_descriptors.end());
-  RestartProcess(ReadCommandLine(), kept_descriptors);
+  RestartProcess(ReadCommandLine(),
+                 fmt::format("{}={}", kDescriptorVariable, fmt::join(pipes, " ")),
+                 kept_descriptors);
 }
 
 std::optional<RestartState> TakeRestartState() {
@@ -69,7 +71,8 @@ std::optional<RestartState> TakeRestartState() {
     std::ifstream file(fmt::format("/proc/self/fd/{}", descriptor), std::ios::binary);
     bytes.append(std::istreambuf_iterator<char>(file), {});
   }
-  return Deserialize<RestartState>(AsBytes(bytes), "state of the restarted worker");
+  return Deserialize<RestartState>(DecompressLongMessage(AsBytes(bytes)),
+                                   "state of the restarted worker");
 }
 
 }  // namespace farpipe

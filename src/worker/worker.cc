@@ -100,6 +100,7 @@ class Worker final : private TransportListener {
   QueryServer query_server_;
   std::unique_ptr<TraceWriter> trace_;
   std::optional<NodeRunner> runner_;
+  std::vector<ForkSummary> line_;  // Caches StatusReport::line, which parses every definition.
   Step peer_step_;  // The highest commit that a worker of this run has named in its hello.
   Clock::time_point discovery_deadline_ = Clock::now() + kDiscoveryTimeout;
 };
@@ -311,7 +312,9 @@ StatusReport Worker::GetStatus(bool polls_leaders) {
   }
   joiner_.FillStatus(status);
   archive_supervisor_.FillStatus(status);
+  status.line = line_;
   status.FillFromConfig(options_.config);
+  if (line_.empty()) line_ = status.line;
   return status;
 }
 

@@ -60,5 +60,16 @@ TEST(ConnectionTest, TheSendingKeyIsUpdatedAfterItsLimitOfRecords) {
   EXPECT_EQ(update_count, 4);
 }
 
+// Both timers have expired when the loop starts, so both handlers are queued at once.
+TEST(ConnectionTest, ClearTimeoutDisarmsAHandlerThatIsAlreadyQueued) {
+  asio::io_context io_context;
+  const auto connection = std::make_shared<Connection>(tcp::socket(io_context));
+  asio::steady_timer earlier_timer(io_context, std::chrono::seconds(-2));
+  earlier_timer.async_wait([&](asio::error_code) { connection->ClearTimeout(); });
+  connection->SetTimeout(std::chrono::seconds(-1));
+  io_context.run();
+  EXPECT_TRUE(connection->IsOpen());
+}
+
 }  // namespace
 }  // namespace farpipe

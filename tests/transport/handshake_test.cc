@@ -89,9 +89,9 @@ TEST_F(TransportTest, MismatchIsNamedOnBothSides) {
     change_options(options);
     TestPeer& client = AddPeer(options);
     server.refusals.clear();
-    EXPECT_EQ(ConnectAndGetFailure(client, server.GetAddress()),
-              options.secret == kTestSecret ? ConnectFailure::kMismatch
-                                            : ConnectFailure::kOtherSecret);
+    EXPECT_EQ(
+        ConnectAndGetFailure(client, server.GetAddress()),
+        options.secret == kTestSecret ? ConnectFailure::kMismatch : ConnectFailure::kOtherSecret);
     EXPECT_THAT(client.last_reason, HasSubstr(expected_text));
     ASSERT_TRUE(RunUntil([&] { return !server.refusals.empty(); }));
     EXPECT_THAT(server.refusals[0], HasSubstr(expected_text));

@@ -52,6 +52,10 @@ class TestPeer : public TransportListener {
   void OnClientRefused(const std::string& /*host*/, const std::string& reason) override {
     refusals.push_back(reason);
   }
+  std::string OnHello(const Hello& hello, bool /*is_dialled*/) override {
+    hellos.push_back(hello);
+    return "";
+  }
   void OnNameTaken(const std::string& /*reason*/) override { is_name_taken = true; }
   void OnQuery(const SharedBytes& request, QueryResponder respond) override {
     query_handler(request, std::move(respond));
@@ -64,6 +68,7 @@ class TestPeer : public TransportListener {
   std::function<void()> writable_handler;
   std::set<WorkerName> open_peers;
   std::vector<std::string> events;
+  std::vector<Hello> hellos;
   std::vector<Frame> frames;
   std::vector<ConnectFailure> failures;
   std::vector<std::string> refusals;

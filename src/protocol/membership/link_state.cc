@@ -13,6 +13,7 @@ constexpr size_t kMaxFloodPeers = 12;
 constexpr int kMaxMismatchCount = 2;
 constexpr Duration kRequestInterval = milliseconds(500);
 constexpr ptrdiff_t kMaxRecordsPerUpdate = 256;
+constexpr size_t kMaxUpdateBytes = kMaxFrameHeaderBytes / 4;  // Unless it has only one record.
 // In a large cluster, changes are batched for this long per worker.
 constexpr Duration kBatchingPerWorker = std::chrono::microseconds(250);
 // While the rings form, each worker's sessions change dozens of times, and every new record costs
@@ -78,7 +79,9 @@ void LinkState::MergeRecords(const WorkerName& peer, const std::vector<EncodedLi
         own_record_changed_ = true;
       }
     } else if (membership_.IsNewer(record.name, record.sequence, record.incarnation)) {
-      membership_.Merge(DecodeLinkState(context_, record));
+      LinkStateRecord decoded = DecodeLinkState(context_, record);
+      if (!file_lists_.CompleteRecord(peer, record, decoded)) continue;
+      membership_.Merge(decoded);
       flood_peers_.reset();
       unflooded_records_[record.name] = {session_id};
       routes_outdated_ = true;
@@ -119,10 +122,15 @@ void LinkState::SendRecords(const WorkerName& peer, const std::vector<const Work
 
 void LinkState::SendEncodedRecords(const WorkerName& peer, std::vector<EncodedLinkState> records,
                                    bool is_snapshot) {
-  const auto first = std::make_move_iterator(records.begin());
-  for (ptrdiff_t begin = 0; begin < std::ssize(records); begin += kMaxRecordsPerUpdate) {
-    const ptrdiff_t end = std::min(begin + kMaxRecordsPerUpdate, std::ssize(records));
-    router_.Send(peer, WorkerInfoUpdate{{first + begin, first + end}, is_snapshot});
+  for (auto record = records.begin(); record != records.end();) {
+    WorkerInfoUpdate update{.is_snapshot = is_snapshot};
+    size_t size_bytes = 0;
+    do {
+      size_bytes += record->record.size();
+      update.records.push_back(std::move(*record));
+    } while (++record != records.end() && std::ssize(update.records) < kMaxRecordsPerUpdate &&
+             size_bytes + record->record.size() <= kMaxUpdateBytes);
+    router_.Send(peer, std::move(update));
   }
 }
 
@@ -295,6 +303,7 @@ std::vector<WorkerName> LinkState::SelectFloodPeers() const {
 }
 
 Time LinkState::FloodChanges() {
+  file_lists_.DropIdleFetches();
   own_record_changed_ |= publication_time_ && context_.now >= *publication_time_;
   if ((own_record_changed_ || routes_outdated_) && context_.now >= next_recompute_time_) {
     if (own_record_changed_) PublishOwnRecord();

@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "protocol/membership/file_list_fetcher.h"
 #include "protocol/membership/router.h"
 #include "protocol/membership/topology.h"
 
@@ -21,6 +22,12 @@ class LinkState {
   void RemoveNeighbor(const WorkerName& peer);
   void OnUpdate(const WorkerName& peer, const WorkerInfoUpdate& update);
   void OnRequest(const WorkerName& peer, const WorkerInfoRequest& request);
+  void OnFileListRequest(const WorkerName& peer, const FileListRequest& request) {
+    file_lists_.OnRequest(peer, request);
+  }
+  void OnFileListBlock(const WorkerName& peer, const FileListBlock& block) {
+    MergeRecords(peer, file_lists_.OnBlock(peer, block));
+  }
   void OnDigest(const WorkerName& peer, Digest digest);
 
   void SetOwnCondition(bool ready, const std::string& disk_error);
@@ -65,6 +72,7 @@ class LinkState {
   Context& context_;
   Membership& membership_;
   Router& router_;
+  FileListFetcher file_lists_{context_, membership_, router_};
   WorkerInfo own_record_;
   bool own_record_changed_ = true;
   // Set if the advertised sessions have changed in a way that makes no worker reachable or not.

@@ -71,8 +71,33 @@ bool Membership::Merge(const LinkStateRecord& link_state) {
   members_.insert(std::move(entry));
   member.has_record = true;
   member.record_digest = ComputeDigest(Serialize(link_state));
+  AbridgeRecord(link_state);
   ReplaceEdges(member, link_state.neighbors);
   return true;
+}
+
+void Membership::AbridgeRecord(const LinkStateRecord& link_state) {
+  constexpr size_t kMaxFloodedFileCount = 64;
+  const SharedFileList& list = link_state.worker_info.shared_files;
+  if (list.inputs.size() + list.keys.size() <= kMaxFloodedFileCount) {
+    abridged_records_.erase(link_state.worker_info.name);
+    return;
+  }
+  Bytes bytes = Serialize(list);
+  const SharedFileKey key{
+      .kind = SharedFileKind::kList, .digest = ComputeDigest(bytes), .size_bytes = bytes.size()};
+  std::shared_ptr<const Bytes> file_list = FindFileList(key.digest);
+  if (!file_list) file_list = std::make_shared<const Bytes>(std::move(bytes));
+  LinkStateRecord abridged = link_state;
+  abridged.worker_info.shared_files = {.keys = {key}};
+  abridged_records_[link_state.worker_info.name] = {file_list, key.digest, Serialize(abridged)};
+}
+
+std::shared_ptr<const Bytes> Membership::FindFileList(Digest digest) const {
+  for (const auto& [name, abridged] : abridged_records_) {
+    if (abridged.file_list_digest == digest) return abridged.file_list;
+  }
+  return nullptr;
 }
 
 void Membership::ReplaceEdges(Member& member, const std::vector<WorkerName>& names) {
@@ -139,6 +164,7 @@ void Membership::EvictUnreachable(Time now) {
     Member& member = *members_.at(candidates[index].second);
     ReplaceEdges(member, {});
     std::erase(sorted_members_, &member);
+    abridged_records_.erase(member.record.name);
     member.has_record = false;
     loss_times_.erase(member.record.name);
   }
@@ -245,6 +271,9 @@ const WorkerInfo* Membership::FindRecord(const WorkerName& name) const {
 
 EncodedLinkState Membership::EncodeRecord(const WorkerName& name) const {
   const Member& member = *members_.at(name);
+  if (const auto abridged = abridged_records_.find(name); abridged != abridged_records_.end()) {
+    return {name, member.record.sequence, member.record.incarnation, abridged->second.record};
+  }
   std::vector<std::string_view> neighbors;
   neighbors.reserve(member.edges.size());
   for (const Member* neighbor : member.edges) neighbors.push_back(neighbor->record.name);

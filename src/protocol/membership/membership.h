@@ -39,6 +39,8 @@ class Membership {
   const WorkerInfo* FindRecord(const WorkerName& name) const;
   // Whether Merge would store the record.
   bool IsNewer(const WorkerName& name, uint64_t sequence, uint64_t incarnation) const;
+  // Returns the serialized SharedFileList that a stored record sends as `digest`, or null.
+  std::shared_ptr<const Bytes> FindFileList(Digest digest) const;
   // These three require a stored record of `name`.
   EncodedLinkState EncodeRecord(const WorkerName& name) const;
   size_t CountNeighbors(const WorkerName& name) const { return members_.at(name)->edges.size(); }
@@ -97,8 +99,16 @@ class Membership {
     const WorkerName* next_hop = nullptr;
   };
 
+  // A record whose WorkerInfo::shared_files is too long to be flooded; see FileListFetcher.
+  struct AbridgedRecord {
+    std::shared_ptr<const Bytes> file_list;
+    Digest file_list_digest;
+    Bytes record;  // The LinkStateRecord with that digest instead.
+  };
+
   Member* FindMember(std::string_view name) const;
   Member& InternMember(const WorkerName& name);
+  void AbridgeRecord(const LinkStateRecord& link_state);
   void ReplaceEdges(Member& member, const std::vector<WorkerName>& names);
   void ComputeRoutes(const std::set<WorkerName>& excluded);
   void EvictUnreachable(Time now);
@@ -107,6 +117,7 @@ class Membership {
   const WorkerInfo* SelectCoordinator() const;
 
   WorkerName own_name_;
+  std::map<WorkerName, AbridgedRecord> abridged_records_;
   // Each key refers to its member's name.
   std::unordered_map<std::string_view, std::unique_ptr<Member>> members_;
   std::vector<Member*> sorted_members_;    // Those with records, by site, stage and name.

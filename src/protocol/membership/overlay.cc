@@ -74,6 +74,10 @@ bool Overlay::ConsumePacket(const WorkerName& peer, const Packet& packet,
     link_state_.OnUpdate(peer, *update);
   } else if (const auto* request = std::get_if<WorkerInfoRequest>(&packet.message)) {
     link_state_.OnRequest(peer, *request);
+  } else if (const auto* list_request = std::get_if<FileListRequest>(&packet.message)) {
+    link_state_.OnFileListRequest(peer, *list_request);
+  } else if (const auto* block = std::get_if<FileListBlock>(&packet.message)) {
+    link_state_.OnFileListBlock(peer, *block);
   } else if (const auto* refusal = std::get_if<DeltaRefusal>(&packet.message)) {
     publisher_.OnRefusal(packet.source, *refusal);
   } else if (const auto* probe = std::get_if<NetworkProbe>(&packet.message)) {

@@ -52,7 +52,8 @@ void Router::OnSessionClosed(const WorkerName& peer) {
 // Sent messages count too: a subscriber may receive nothing from its source for most of a step.
 void Router::RecordUse(Session& session, const Message& message) const {
   if (HoldsAnyOf<WorkerInfoUpdate, WorkerInfoRequest, Gossip, CommitUpdate, JoinRequest, Referral,
-                 RosterRequest, RosterUpdate, NetworkProbe>(message)) {
+                 RosterRequest, RosterUpdate, NetworkProbe, FileListRequest, FileListBlock>(
+          message)) {
     return;
   }
   session.is_used = true;

@@ -132,6 +132,20 @@ struct WorkerInfoRequest {
   FARPIPE_MESSAGE(WorkerInfoRequest, known_checksums)
 };
 
+// See FileListFetcher.
+struct FileListRequest {
+  Digest digest;  // Of a serialized SharedFileList.
+  uint64_t offset = 0;
+  FARPIPE_MESSAGE(FileListRequest, digest, offset)
+};
+
+struct FileListBlock {
+  Digest digest;
+  uint64_t offset = 0;
+  Bytes bytes;
+  FARPIPE_MESSAGE(FileListBlock, digest, offset, bytes)
+};
+
 // See WorkerRoster.
 struct RosterEntry {
   WorkerName name;

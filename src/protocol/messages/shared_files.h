@@ -13,6 +13,7 @@ enum class SharedFileKind : uint8_t {
   // These are of a pinned step that a rollback has abandoned.
   kPinnedLog,
   kPinnedState,
+  kList,  // Only in an EncodedLinkState: the one key stands for a whole SharedFileList.
 };
 
 struct SharedFileKey {

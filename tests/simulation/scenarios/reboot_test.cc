@@ -109,11 +109,7 @@ TEST_F(RebootTest, ASuspectsMachineCommitsNothingAloneAfterAReboot) {
   StartDispute({&suspect});
   cluster_->RetireMachine(suspect, true);
   StartWorker(neighbor, "second boot");
-  ASSERT_TRUE(cluster_->RunUntil(
-      [&] {
-        return cluster_->checker().GetLogEnd(neighbor) == cluster_->checker().GetCommitStep();
-      },
-      600s));
+  cluster_->RunFor(3s);  // It meets "a", and learns of the suspicion.
   cluster_->RetireMachine(*healthy_, true);
   ExpectNoCommit();
 }

@@ -4,6 +4,7 @@
 
 #include <gmock/gmock.h>
 
+#include "base/serialize.h"
 #include "simulation/fenmark_scenario.h"
 #include "store/stored_record.h"
 
@@ -24,6 +25,13 @@ class FakeSharedFiles final : public SharedFiles {
     const SharedFileKey key = AddFile({}, std::move(content));
     references_.insert({.rank = rank, .digest = key.digest});
     return key;
+  }
+
+  // Each fork has its own reference to the tokenizer.
+  void AddForks(const SharedFileKey& tokenizer, uint64_t fork_count) {
+    for (uint64_t index = 1; index <= fork_count; ++index) {
+      references_.insert({.owner = ComputeDigest(Serialize(index)), .digest = tokenizer.digest});
+    }
   }
 
   bool HasIntactFile(const SharedFileKey& key) const {
@@ -158,6 +166,23 @@ TEST_P(SharedFilesTest, DamagedMirrorOfAnAbandonedPinIsReplaced) {
   for (const SharedFileKey& key : {log, states[0], states[1]}) {
     EXPECT_TRUE(files_["b1"]->HasIntactFile(key));
   }
+}
+
+// The simulated network refuses a frame above the limit, which this list exceeds by itself.
+TEST_P(SharedFilesTest, AListOfAnyLengthReachesAllWorkersDespiteLostSessions) {
+  constexpr uint64_t kForkCount = 30'000;
+  Cluster& cluster = CreateCluster(3, {"a0", "a1", "b1"});
+  const SharedFileKey key = files_["a0"]->AddTokenizer(0, "the tokenizer");
+  files_["a0"]->AddForks(key, kForkCount);
+  ASSERT_GT(Serialize(files_["a0"]->ListFiles({})).size(), kMaxFrameHeaderBytes);
+  cluster.StartAllWorkers();
+  for (const char* name : {"a0", "b1"}) {
+    cluster.RunFor(cluster.world().DrawDuration(100ms, 1s));
+    cluster.ResetSession(cluster.GetMachine(name));
+  }
+  ASSERT_TRUE(RunUntilExit());
+  EXPECT_EQ(cluster.checker().GetCommitStep(), Step(3));
+  EXPECT_EQ(files_["b1"]->ListFiles({}).inputs.size(), kForkCount + 1);
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, SharedFilesTest, testing::Range<uint64_t>(1, 5));
