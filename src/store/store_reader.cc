@@ -25,6 +25,32 @@ void AddRunStores(const fs::path& directory, StoreLayout& layout) {
   }
 }
 
+// Returns each store with FindLastSharedStep of its run and the one at `run_index`, the greatest
+// first. An inventory calls it for every run, so it takes one pass over the history.
+std::vector<std::pair<Step, const RunStore*>> RankStores(const StoreLayout& layout, int run_index) {
+  const RunHistory& history = layout.history;
+  std::vector<std::optional<Step>> steps(std::max<size_t>(history.size(), 1));
+  steps.at(run_index) = Step(INT64_MAX);
+  for (int index = run_index; index > 0; index = history[index].parent_index) {
+    steps[history[index].parent_index] = std::min(*steps[index], history[index].fork_step);
+  }
+  for (size_t index = 1; index < history.size(); ++index) {
+    const RunRecord& fork = history[index];
+    if (!steps[index]) steps[index] = std::min(steps[fork.parent_index].value(), fork.fork_step);
+  }
+  std::vector<std::pair<Step, const RunStore*>> stores;
+  stores.reserve(layout.stores.size());
+  for (const RunStore& store : layout.stores) {
+    stores.emplace_back(steps.at(store.run_index).value(), &store);
+  }
+  std::ranges::stable_sort(stores, std::greater(), [](const auto& entry) { return entry.first; });
+  return stores;
+}
+
+CommitLog OpenLog(FileSystem& file_system, const RunStore& store) {
+  return {file_system, store.directory / kCommitDirectoryName};
+}
+
 // A migration removes a name only after it has made the new one, so readers try the old one first.
 StoreLayout ReadStoreLayout(FileSystem& file_system, const fs::path& directory,
                             RunHistory history) {
@@ -143,27 +169,24 @@ SharedBytes StoreReader::LoadCheckpoint(const StateInfo& info) const {
 
 std::vector<StoreReader::SharedLog> StoreReader::ListLogs() const {
   if (!layout_) return SelectRun().ListLogs();
-  std::multimap<Step, fs::path, std::greater<>> directories;
-  for (const RunStore& store : layout_->stores) {
-    directories.emplace(FindLastSharedStep(layout_->history, store.run_index, run_index_),
-                        store.directory / kCommitDirectoryName);
-  }
   std::vector<SharedLog> logs;
-  for (const auto& [last_step, path] : directories) {
-    logs.push_back({CommitLog(file_system_, path), last_step});
+  for (const auto& [last_step, store] : RankStores(*layout_, run_index_)) {
+    logs.push_back({OpenLog(file_system_, *store), last_step});
   }
   return logs;
 }
 
 std::vector<CommitRecord> StoreReader::ReadCommits(Step first_step, size_t count) const {
-  const std::vector<SharedLog> logs = ListLogs();
+  if (!layout_) return SelectRun().ReadCommits(first_step, count);
+  const auto logs = RankStores(*layout_, run_index_);
   std::vector<CommitRecord> records;
   for (size_t index = 0, failure_count = 0; failure_count < logs.size() && records.size() < count;
        index = (index + 1) % logs.size()) {
     const Step step = first_step + std::ssize(records);
-    const int64_t shared_count = std::max<int64_t>(logs[index].last_step - step + 1, 0);
+    const int64_t shared_count = std::max<int64_t>(logs[index].first - step + 1, 0);
     std::vector<CommitRecord> part =
-        logs[index].log.Read(step, std::min<size_t>(count - records.size(), shared_count));
+        OpenLog(file_system_, *logs[index].second)
+            .Read(step, std::min<size_t>(count - records.size(), shared_count));
     failure_count = part.empty() ? failure_count + 1 : 1;
     std::ranges::move(part, std::back_inserter(records));
   }
@@ -171,9 +194,11 @@ std::vector<CommitRecord> StoreReader::ReadCommits(Step first_step, size_t count
 }
 
 std::optional<std::pair<StoreReader::SharedLog, CommitRecord>> StoreReader::FindLastCommit() const {
+  if (!layout_) return SelectRun().FindLastCommit();
   std::optional<std::pair<SharedLog, CommitRecord>> found;
-  for (const SharedLog& shared : ListLogs()) {
-    if (found && shared.last_step <= found->second.step) break;
+  for (const auto& [last_step, store] : RankStores(*layout_, run_index_)) {
+    if (found && last_step <= found->second.step) break;
+    const SharedLog shared{OpenLog(file_system_, *store), last_step};
     std::optional<CommitRecord> last = shared.log.ReadLast();
     if (last && last->step > shared.last_step) {
       std::vector<CommitRecord> records = shared.log.Read(shared.last_step, 1);
