@@ -12,7 +12,10 @@ as proof that the check had passed. Readers and the migration then gave the aban
 gives a mixed top level to no run: readers ignore it, and a start moves to `lost/` what `runs/` lacks. Any other mixture is refused, as before a migration.
 After a gap, a segment counts as abandoned unless the migrated log has it.
 
-The twin: after a rollback to a multiple of 256, the abandoned segment continues the hash chain too. The chain no longer decides that segment.
+If only the checkpoints are mixed, `fork` took the abandoned ones for steps that the log had lost. A top-level checkpoint that no log commits, and that an
+earlier run with another ID has too, now counts only as that run's.
+
+Another twin: after a rollback to a multiple of 256, the abandoned segment continues the hash chain too. The chain no longer decides that segment.
 
 | option | result |
 | --- | --- |
@@ -22,4 +25,4 @@ The twin: after a rollback to a multiple of 256, the abandoned segment continues
 
 **Limit.** A directory into which 074dfce0 has already migrated such a mixture is not repaired. Restore the backup again.
 
-**Tests.** `test_backup_across_upgrade.py`, and `MixedBackupTest` for the twin.
+**Tests.** `test_backup_across_upgrade.py`, and `MixedBackupTest` for the last twin.

@@ -66,6 +66,12 @@ class Migration {
       }
     }
 
+    for (const CheckpointFile& file : StoreReader(file_system_, directory_, history_)
+                                          .IncludeLegacyStores()
+                                          .ListAllCheckpointFiles()) {
+      listed_checkpoints_.emplace(file.path.filename(), file.run_index);
+    }
+
     for (const RunStore& store : layout_.stores) {
       CopyCommits(store);
       WriteSegmentCopies(GetTarget(store.run_index));
@@ -256,6 +262,8 @@ class Migration {
       if (file_system_.Exists(directory_ / kLostDirectoryName / name) && IsDamaged(path)) continue;
       const Step step = ParseCheckpointFileStep(name.native());
       const int run_index = FindComputingRun(history_, store.run_index, step);
+      // Readers give it to another run, which has a file of that name too.
+      if (!listed_checkpoints_.contains({name, run_index})) continue;
       const fs::path target = GetTarget(run_index) / kCheckpointDirectoryName;
       // In a restored backup, the links to one file have become separate copies.
       if (!LinkIfMissing(path, target) && IsDamaged(target / name) && !IsDamaged(path)) {
@@ -412,6 +420,7 @@ class Migration {
   LegacyLayout layout_;
   std::set<fs::path> changed_directories_;
   std::set<fs::path> checkpoint_names_;
+  std::set<std::pair<fs::path, int>> listed_checkpoints_;  // The name and the run's index.
   std::set<fs::path> curve_names_;
   std::map<fs::path, bool> damage_results_;
 };

@@ -71,6 +71,24 @@ StoreLayout ReadStoreLayout(FileSystem& file_system, const fs::path& directory,
   return layout;
 }
 
+using CheckpointFileMap =
+    std::map<std::pair<std::string, int>, CheckpointFile>;  // By name and run.
+
+// A backup of an earlier release that is updated without deletions keeps an abandoned run's
+// checkpoints at the top level, where they would count as the fork's.
+bool IsLeftoverOfOtherRun(const StoreReader& reader, const RunHistory& history,
+                          const CheckpointFileMap& files, const CheckpointFile& file) {
+  if (file.path.parent_path() != reader.GetDirectory() / kCheckpointDirectoryName) return false;
+  for (int index = 0; index < file.run_index; ++index) {
+    if (history[index].run_id == history[file.run_index].run_id ||
+        !files.contains({file.path.filename(), index})) {
+      continue;
+    }
+    return reader.SelectRun(file.run_index).ReadCommits(file.step, 1).empty();
+  }
+  return false;
+}
+
 }  // namespace
 
 struct StoreReader::SharedLog {
@@ -296,7 +314,7 @@ std::vector<fs::path> StoreReader::ListCheckpointPaths() const {
 
 std::vector<CheckpointFile> StoreReader::ListAllCheckpointFiles() const {
   const std::shared_ptr<const StoreLayout> layout = GetLayout();
-  std::map<std::pair<std::string, int>, CheckpointFile> files_by_name;
+  CheckpointFileMap files_by_name;
   for (const RunStore& store : layout->stores) {
     const fs::path directory = store.directory / kCheckpointDirectoryName;
     for (const std::string& name : file_system_.ListDirectory(directory)) {
@@ -309,7 +327,9 @@ std::vector<CheckpointFile> StoreReader::ListAllCheckpointFiles() const {
   }
   std::vector<CheckpointFile> files;
   files.reserve(files_by_name.size());
-  for (auto& [key, file] : files_by_name) files.push_back(std::move(file));
+  for (const auto& [key, file] : files_by_name) {
+    if (!IsLeftoverOfOtherRun(*this, layout->history, files_by_name, file)) files.push_back(file);
+  }
   return files;
 }
 

@@ -5,19 +5,20 @@ import shutil
 import tarfile
 
 import pytest
-from fork_helpers import evaluate, read_commits, train, train_commits
+from fork_helpers import evaluate, fork_directory, read_commits, train, train_commits
 from launched_run import check_success, run_farpipe
 from released_layouts import get_archive_path
 
 
 @pytest.mark.parametrize("name, last_step, removed_name", [
-    ("abandoned-fork", 10, None), ("two-segments", 205, None), ("two-segments", 205, "parents")])
+    ("two-segments", 205, "later_segments"), ("abandoned-fork", 10, None),
+    ("two-segments", 205, None), ("two-segments", 205, "parents")])
 def test_the_restored_backup_has_the_current_run(run, name, last_step, removed_name):
     with tarfile.open(get_archive_path(f"mixed-{name}")) as archive:
         archive.extractall(run.directory)
     backup = run.directory / "train"
-    if removed_name:
-        shutil.rmtree(backup / "state" / removed_name)
+    if removed_name == "parents":
+        shutil.rmtree(backup / "state/parents")
     live = shutil.copytree(backup, run.directory / "live")
     for path in sorted(live.glob("state/commits/*"))[1:]:
         path.unlink()
@@ -26,12 +27,17 @@ def test_the_restored_backup_has_the_current_run(run, name, last_step, removed_n
             path.unlink()
     for path in live.rglob("fork-1-*") if name == "abandoned-fork" else []:
         path.unlink()
+    if removed_name == "later_segments":  # Only the checkpoints are mixed, as in a shorter run.
+        for path in sorted(backup.glob("state/commits/*"))[1:]:
+            path.unlink()
     commits = train_commits(run, "live")
     assert len(commits) == last_step
 
     shutil.copytree(live, backup, dirs_exist_ok=True)
     assert evaluate(backup) == evaluate(live)
+    fork_directory(backup, settings={"training.steps": 600}, arguments=["--dry-run"])
     assert f"resuming after step {last_step} " in check_success(train(run)).stdout
     assert read_commits(backup) == commits
     assert evaluate(backup) == evaluate(live)
+    fork_directory(backup, settings={"training.steps": 600}, arguments=["--dry-run"])
     check_success(run_farpipe("verify", backup))
