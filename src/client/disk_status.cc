@@ -1,5 +1,6 @@
 #include "client/disk_status.h"
 
+#include "client/stored_mirror.h"
 #include "config/config.h"
 #include "store/abandoned_retention.h"
 #include "store/retention_files.h"
@@ -39,6 +40,14 @@ std::set<StepId> ReadUnlistedSteps(const fs::path& run_directory, const RunHisto
     }
   }
   return steps;
+}
+
+// Only an output directory of `launch` has the files of all sites.
+bool LacksMirror(const Config& config, const fs::path& run_directory) try {
+  return fs::is_directory(run_directory / kWorkersDirectoryName) &&
+         !StoredMirror(config, run_directory).DescribeMissingCopy().empty();
+} catch (const Error&) {
+  return true;
 }
 
 }  // namespace
@@ -81,7 +90,8 @@ StatusReport ReadStatusFromDisk(const fs::path& run_directory) {
   report.FillFromConfig(config);
   run.phase = "not_running";
   if (report.GetCommittedStep() != run.final_step) return report;
-  if (HasRunFinished(ListWorkerDirectories(run_directory), store_run_id, config.GetRunIndex())) {
+  if (HasRunFinished(ListWorkerDirectories(run_directory), store_run_id, config.GetRunIndex()) &&
+      !LacksMirror(config, run_directory)) {
     run.phase = "finished";
   } else {
     run.waiting_for = "the final step is committed, but not mirrored; start the workers again";

@@ -1,11 +1,14 @@
 #include "launcher/launch.h"
 
+#include <fmt/ranges.h>
+
 #include <nlohmann/json.hpp>
 
 #include "base/descriptor_limit.h"
 #include "base/log_output.h"
 #include "base/memory_size.h"
 #include "base/text_file.h"
+#include "client/stored_mirror.h"
 #include "config/path_encoding.h"
 #include "fork/recovery_advice.h"
 #include "launcher/alert_printer.h"
@@ -15,7 +18,6 @@
 #include "monitor/monitor.h"
 #include "stage/run_inputs.h"
 #include "stage/stage_engine.h"
-#include "store/pin_inventory.h"
 #include "store/retention_files.h"
 #include "store/store_reader.h"
 #include "store/stored_record.h"
@@ -66,9 +68,9 @@ void CheckClusterMemory(const Config& config) {
       config.cluster.workers.size(), total_bytes >> 20, GetMemorySizeBytes() >> 20);
 }
 
-// Returns why the workers must restore the final step or the log of a finished run, or an empty
+// Returns why the workers must restore a retained step or the log of a finished run, or an empty
 // string.
-std::string DescribeFinalStepDamage(const OutputDirectory& output) {
+std::string DescribeDamage(const OutputDirectory& output, const StoredMirror& mirror) {
   FileSystem& file_system = GetPosixFileSystem();
   const Step final_step(output.config().definition.training.steps);
   std::set<std::filesystem::path> member_directories;
@@ -86,17 +88,17 @@ std::string DescribeFinalStepDamage(const OutputDirectory& output) {
     for (const CommitRecord& record : reader.ReadCommits(final_step, 1)) {
       expected_digests = record.state_digests;
     }
-    for (const std::filesystem::path& path : reader.ListCheckpointPaths()) {
-      if (ParseCheckpointFileStep(path.filename().native()) != final_step) continue;
+    for (const CheckpointFile& file : reader.ListAllCheckpointFiles()) {
+      if (!mirror.IsRetained(file.run_index, file.step)) continue;
       try {
-        const CheckpointHeader header = ReadCheckpointHeader(file_system, path);
-        VerifyCheckpointFile(file_system, path, header);
+        const CheckpointHeader header = ReadCheckpointHeader(file_system, file.path);
+        VerifyCheckpointFile(file_system, file.path, header);
         intact_digests.insert(header.entry.info.digest);
       } catch (const DamageError& error) {
         // No worker would replace a damaged file in another directory.
         if (member_directories.contains(directory)) return error.what();
-      } catch (const FileError&) {
-        // An unreadable copy counts as missing.
+      } catch (const FileError& error) {
+        if (member_directories.contains(directory)) return error.what();
       }
     }
   }
@@ -108,71 +110,20 @@ std::string DescribeFinalStepDamage(const OutputDirectory& output) {
   return "";
 }
 
-// Returns the pins, origins and retained snapshots that `inventory` has all stages of.
-std::set<StepId> ListMirroredSteps(const PinInventory& inventory, Step final_step) {
-  std::set<StepId> steps;
-  for (const Pin& pin : ListActivePins(inventory.pins)) {
-    steps.insert(IdentifyStep(inventory.history, pin.run_index, Step(pin.step)));
-  }
-  for (const auto& [id, stages] : inventory.stages) {
-    if (inventory.policy && inventory.IsRetainedByPolicy(id) &&
-        inventory.policy->IsRetainedSnapshot(id.step, final_step)) {
-      steps.insert(id);
-    }
-  }
-  std::erase_if(steps, [&](StepId id) { return !inventory.IsComplete(id); });
-  return steps;
-}
-
-// Returns what the removal of one site of cluster.workers would lose, or an empty string.
-std::string DescribeMissingMirror(const OutputDirectory& output) {
-  const Config& config = output.config();
-  PinInventory all_sites;
-  std::map<std::string, PinInventory> inventories_by_site;
-  for (const WorkerConfig& worker : config.cluster.workers) {
-    const PinInventory inventory =
-        ReadPinInventory(GetPosixFileSystem(), output.GetWorkerDirectory(worker.name));
-    inventories_by_site[worker.site].Merge(inventory);
-    all_sites.Merge(inventory);
-  }
-  if (inventories_by_site.size() < 2) return "";
-  const auto is_in_two_sites = [&](const auto& is_in_site) {
-    return std::ranges::count_if(inventories_by_site,
-                                 [&](const auto& entry) { return is_in_site(entry.second); }) >= 2;
-  };
-  const Step final_step(config.definition.training.steps);
-  const StepId final_id = IdentifyStep(all_sites.history, config.GetRunIndex(), final_step);
-  const auto has_final_step = [&](const PinInventory& site) {
-    return site.IsComplete(final_id) &&
-           std::ranges::any_of(site.commit_steps, [&](const auto& entry) {
-             return entry.first >= final_id.run_index && entry.second >= final_step;
-           });
-  };
-  if (!is_in_two_sites(has_final_step)) {
-    return fmt::format("step {} is not in two sites", final_step);
-  }
-  for (const StepId id : ListMirroredSteps(all_sites, final_step)) {
-    for (const Stage stage : all_sites.stages.at(id)) {
-      const auto has_stage = [&](const PinInventory& site) {
-        return site.stages.contains(id) && site.stages.at(id).contains(stage);
-      };
-      if (!is_in_two_sites(has_stage)) {
-        return fmt::format("stage {} of step {} is not in two sites", stage, id.step);
-      }
-    }
-  }
-  return "";
-}
-
 // Returns whether the run is finished, intact and mirrored. If it is only finished, removes the
 // markers, so that the run counts as finished only once the workers have restored the copies.
 bool VerifyFinishedRun(const OutputDirectory& output) {
   if (!output.IsRunFinished()) return false;
-  if (const std::string damage = DescribeFinalStepDamage(output); !damage.empty()) {
-    LogToStderr("farpipe: warning: restoring the final step of the finished run: {}", damage);
-  } else if (const std::string risk = DescribeMissingMirror(output); !risk.empty()) {
+  const StoredMirror mirror(output.config(), output.path());
+  if (const std::string damage = DescribeDamage(output, mirror); !damage.empty()) {
+    LogToStderr("farpipe: warning: restoring the finished run: {}", damage);
+  } else if (const std::string risk = mirror.DescribeMissingCopy(); !risk.empty()) {
     LogToStderr("farpipe: warning: mirroring the finished run: {}", risk);
   } else {
+    if (const std::set<Step> steps = mirror.ListLostPins(); !steps.empty()) {
+      LogToStderr("farpipe: warning: no worker holds some stage of pinned step {}",
+                  fmt::join(steps, ", "));
+    }
     return true;
   }
   for (const auto& directory : ListStateDirectories(GetPosixFileSystem(), output.path())) {

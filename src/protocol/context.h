@@ -13,8 +13,10 @@
 #include "protocol/host.h"
 #include "protocol/message_counter.h"
 #include "protocol/messages/membership.h"
+#include "protocol/messages/mirror_check.h"
 #include "protocol/node.h"
 #include "store/pins.h"
+#include "store/retained_steps.h"
 #include "store/retention_policy.h"
 
 namespace farpipe {
@@ -75,16 +77,17 @@ struct Context {
   bool has_arithmetic_error = false;  // A job threw ArithmeticError, or a state changed in memory.
   // By the coordinator's measurements, this worker is too slow to lead or to coordinate.
   bool has_slow_cpu = false;
-  // See EndRecord.
-  std::set<std::string> final_sites;
-  std::set<Step> unmirrored_steps;
-  std::set<Step> marker_unmirrored_steps;
-  PinSet checked_pins;
-  bool is_finished = false;  // See FinishTracker.
+  std::optional<MirrorCheck> leader_check;  // A new one of this worker, for FinishTracker.
+  std::optional<MirrorCheck> mirror_check;  // Set while one is current. See FinishTracker.
+  bool is_finished = false;                 // See FinishTracker.
+  // Increases when a verified file is damaged or removed, and after this process was suspended.
+  // That voids every earlier MirrorCheck which counts this worker.
+  uint32_t evidence_version = 0;
   // At the end of the run: a known worker is unreachable, or cannot report its checkpoints.
   bool has_unavailable_worker = false;
   // Covers the reachable processes and the condition of their disks.
   uint64_t members_checksum = 0;
+  Time mirror_change_time{};                   // When GetMirrorChecksum last changed.
   Time other_site_contact_time = Time::min();  // When a second site was last reachable.
   // A second site was reachable just now, or a known address has not been tried for long enough.
   bool expects_other_site = false;
@@ -117,10 +120,6 @@ struct Context {
   MachineId GetMachineId() const {
     return options.machine.empty() ? kUnsharedMachine : ComputeDigest(AsBytes(options.machine)).low;
   }
-  // Of a finished run. A mirror that the leaders have found replaces what the markers say.
-  const std::set<Step>& GetUnmirroredSteps() const {
-    return final_sites.size() > 1 ? unmirrored_steps : marker_unmirrored_steps;
-  }
   const TrainingSettings& GetTraining() const { return options.definition->training; }
   int GetStageCount() const { return options.definition->GetStageCount(); }
   bool IsCrashLooping() const { return interrupted_process_count >= kMinCrashLoopProcessCount; }
@@ -132,6 +131,17 @@ struct Context {
   }
   // A report on what is mirrored is valid only for a worker that has the same value.
   uint64_t GetMirrorChecksum() const { return members_checksum + pins.entries().size(); }
+  std::map<StepId, RetentionReason> ListRetainedSteps(Step commit_step) const {
+    return farpipe::ListRetainedSteps(retention, options.history, pins.entries(), commit_step);
+  }
+  // Those of ListRetainedSteps that are not abandoned.
+  std::map<Step, RetentionReason> ListLineageSteps(Step commit_step) const {
+    std::map<Step, RetentionReason> steps;
+    for (const auto& [id, reason] : ListRetainedSteps(commit_step)) {
+      if (IsInLine(options.history, id.run_index, id.step)) steps.emplace(id.step, reason);
+    }
+    return steps;
+  }
   // Whether the checkpoints of `step` never expire.
   bool IsPermanent(Step step) const {
     return step == retention.final_step || pins.Contains(step) ||

@@ -86,7 +86,7 @@ bool Drainer::ExpectsRecipient() const {
 bool Drainer::AreSharedFilesHandedOver() const {
   const WorkerList& members = overlay_.membership().ListReachable();
   // A worker does not list a pinned file whose header it cannot read.
-  if (!shared_files_.IsListCurrent() || !ListLostAbandonedPins(context_, members).empty())
+  if (!shared_files_.IsListCurrent() || !GetAbandonedPinStatus(context_, members).is_complete)
     return false;
   const std::set<InputReference> inputs = ListHeldInputs(members);
   const WorkerInfo* self = overlay_.membership().FindRecord(context_.GetName());
@@ -94,7 +94,11 @@ bool Drainer::AreSharedFilesHandedOver() const {
     const auto& [key, holders] = entry;
     if (!ContainsValue(holders, self) || key.kind == SharedFileKind::kPinnedLog) return true;
     if (key.kind == SharedFileKind::kPinnedState) {
-      return FindMirrorTarget(key, holders, members) == nullptr;
+      const auto is_verifying = [&, id = key.GetPinKey()](const WorkerInfo* holder) {
+        return CanTakeHandover(*holder) && holder->shared_files.unverified_steps.contains(id);
+      };
+      return FindMirrorTarget(key, holders, members) == nullptr &&
+             std::ranges::none_of(holders, is_verifying);
     }
     return std::ranges::count(inputs, key.digest, &InputReference::digest) == 0 ||
            !std::ranges::all_of(holders, &WorkerInfo::is_draining);

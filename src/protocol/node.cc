@@ -36,9 +36,9 @@ void Node::OnSessionOpened(const WorkerName& peer) {
 }
 
 void Node::OnSessionClosed(const WorkerName& peer) {
+  implementation_->status.OnSessionClosed(peer);
   implementation_->overlay.OnSessionClosed(peer);
   implementation_->finish.OnSessionClosed(peer);
-  implementation_->status.OnSessionClosed(peer);
 }
 
 void Node::OnConnectFailed(const std::string& address, const std::string& reason) {

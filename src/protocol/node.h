@@ -85,9 +85,11 @@ struct NodeOutcome {
   Kind kind = Kind::kFinished;
   std::string message;
   FailureKind failure_kind = FailureKind::kOther;
-  // With kFinished: the run has had several sites, and releasing one may lose a retained step.
+  // With kFinished: releasing a site may lose a retained step, or nobody has checked the copies.
   bool is_unmirrored = false;
-  size_t site_count = 0;  // With kFinished: those that hold the final step.
+  size_t site_count = 0;      // With kFinished: those known to hold the final step.
+  PinSet pins;                // With kFinished: all that the worker knows.
+  std::set<Step> lost_steps;  // With kFinished: see MirrorCheck.
 };
 
 // One worker's whole protocol: a state machine with no I/O, threads or clock. The host delivers

@@ -39,13 +39,13 @@ void Node::Implementation::OpenStore() {
           const Step log_end =
               contents.recent_commits.empty() ? Step(0) : contents.recent_commits.back().step;
           return [this, contents, on_planned = policy_adopter.PlanChange(store, log_end),
-                  marker = files.ReadFinishedMarker(context.options.run_id),
+                  is_finished = files.IsFinished(context.options.run_id),
                   on_pins_loaded = pins.LoadPins(store)] {
             on_pins_loaded();
             on_planned();
             may_have_computed |= !contents.metadata.empty() || !contents.recent_commits.empty();
             OnStoreOpened(contents);
-            if (marker) finish.OnFinishedMarkerFound(*marker);
+            if (is_finished) finish.OnFinishedMarkerFound();
           };
         } catch (const IncompatibilityError& error) {
           return fail_locally(error);

@@ -66,7 +66,7 @@ struct Node::Implementation {
   SiteTracker sites{context, overlay, disk, ledger, status.roster()};
   NodeMetadata metadata{
       context, overlay, disk, invalidations, status.roster(), ledger.unaudited_steps(), sites};
-  FinishTracker finish{context, overlay, disk, ledger, checkpoint_manager, sites};
+  FinishTracker finish{context, overlay, disk, ledger, sites};
   Termination termination{context, overlay, ledger, invalidations, finish};
   Drainer drainer{context, overlay,         disk,          ledger,      checkpoint_manager,
                   inboxes, status.roster(), invalidations, shared_files};

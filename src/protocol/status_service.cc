@@ -246,7 +246,7 @@ const StatusReply* StatusService::AddStageReplies(RunStatus& status, bool polls_
       }
     }
     status.stages.back().is_stale =
-        polls_leaders && !context_.is_finished &&
+        polls_leaders && !context_.mirror_check &&
         (is_uncertain || reply == nullptr ||
          reply->mirror_checksum != context_.GetMirrorChecksum() ||
          (agreed_step == context_.retention.final_step && reply->base_step < agreed_step));
@@ -255,12 +255,12 @@ const StatusReply* StatusService::AddStageReplies(RunStatus& status, bool polls_
 }
 
 void StatusService::DescribeEnd(const std::vector<Stage>& missing_stages, RunStatus& status) const {
-  if (context_.is_finished) {
+  if (context_.is_finished && context_.mirror_check) {
     status.phase = "finished";
+    const std::set<Step>& steps = context_.mirror_check->unmirrored_steps;
     // The leaders may have exited.
     for (StageStatus& stage : status.stages) {
-      stage.unmirrored_steps.assign(context_.GetUnmirroredSteps().begin(),
-                                    context_.GetUnmirroredSteps().end());
+      stage.unmirrored_steps.assign(steps.begin(), steps.end());
     }
   } else if (missing_stages.empty()) {
     status.phase = "mirroring";
@@ -292,15 +292,18 @@ RunStatus StatusService::GetStatus(bool polls_leaders) {
   const StatusReply* cause = AddStageReplies(status, polls_leaders, missing_stages);
   AddReplicas(overlay_.membership(), status);
   const WorkerList& members = overlay_.membership().ListReachable();
-  status.unmirrored_abandoned_pins = ListUnmirroredAbandonedPins(members);
-  status.lost_abandoned_pins = ListLostAbandonedPins(context_, members);
+  const AbandonedPinStatus abandoned_pins = GetAbandonedPinStatus(context_, members);
+  for (const Step step : abandoned_pins.unmirrored_steps) {
+    status.unmirrored_abandoned_pins.insert(step.value());
+  }
+  for (const Step step : abandoned_pins.lost_steps) status.lost_abandoned_pins.insert(step.value());
   for (const WorkerInfo* worker : members) {
     status.unlisted_steps.insert(worker->unlisted_steps.begin(), worker->unlisted_steps.end());
   }
   status.unaudited_exclusions = DescribeRollbacks(context_, invalidations_, ledger_);
   AddSilentWorkers(status);
   AddConditionsAndLinks(overlay_.membership(), status);
-  if (polls_leaders && !context_.is_finished &&
+  if (polls_leaders && !context_.mirror_check &&
       std::ranges::none_of(status.stages, &StageStatus::is_stale)) {
     status.site_losses =
         ListSiteLosses(context_, overlay_.membership(), status.stages, agreed_step);

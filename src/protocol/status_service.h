@@ -31,8 +31,9 @@ class StatusService {
   RunStatus GetStatus(bool polls_leaders);
   WorkerRoster& roster() { return roster_; }
 
+  // Call it before Overlay::OnSessionClosed.
   void OnSessionClosed(const WorkerName& peer) {
-    close_times_[peer] = context_.now;
+    if (!overlay_.MayCloseAsIdle(peer)) close_times_[peer] = context_.now;
     asked_peers_.erase(peer);
     roster_requests_.erase(peer);
   }

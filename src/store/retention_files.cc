@@ -13,7 +13,6 @@
 namespace farpipe {
 namespace {
 
-constexpr const char* kCheckedPinsLabel = "pins";
 constexpr size_t kMaxTextBytes = size_t{16} << 20;
 
 std::string FormatPolicy(const RetentionPolicy& policy) {
@@ -180,32 +179,13 @@ std::optional<RetentionPolicy> RetentionFiles::ReadPolicy() const {
   return ParsePolicy(ReadText(kPolicyName));
 }
 
-std::optional<FinishedMarker> RetentionFiles::ReadFinishedMarker(Digest run_id) const {
-  std::istringstream lines(ReadText(reader_.FindRunFile(kFinishedName)));
-  std::string line;
-  if (!std::getline(lines, line) || line != run_id.ToHex()) return std::nullopt;
-  FinishedMarker marker;
-  std::getline(lines, line);
-  std::istringstream numbers(lines ? line : "");
-  numbers >> marker.checkpoint_count;
-  for (int64_t step = 0; numbers >> step;) marker.unmirrored_steps.emplace(step);
-  numbers.clear();
-  if (std::string name; numbers >> name && name == kCheckedPinsLabel) {
-    while (numbers >> name) {
-      if (const std::optional<Pin> pin = ParsePinName(name)) marker.checked_pins.insert(*pin);
-    }
-  }
-  while (std::getline(lines, line)) marker.sites.insert(line);
-  return marker;
+// Earlier releases wrote further lines.
+bool RetentionFiles::IsFinished(Digest run_id) const {
+  return ReadText(reader_.FindRunFile(kFinishedName)).starts_with(run_id.ToHex());
 }
 
-void RetentionFiles::MarkFinished(Digest run_id, const FinishedMarker& marker) {
-  std::string text = fmt::format("{}\n{}", run_id.ToHex(), marker.checkpoint_count);
-  for (const Step step : marker.unmirrored_steps) text += fmt::format(" {}", step);
-  if (!marker.checked_pins.empty()) text += fmt::format(" {}", kCheckedPinsLabel);
-  for (const Pin& pin : marker.checked_pins) text += " " + FormatPinName(pin);
-  for (const std::string& site : marker.sites) text += "\n" + site;
-  WriteText(reader_.FindRunFile(kFinishedName), text + "\n");
+void RetentionFiles::MarkFinished(Digest run_id) {
+  WriteText(reader_.FindRunFile(kFinishedName), run_id.ToHex() + "\n");
 }
 
 void RetentionFiles::RemoveFinishedMarker() {

@@ -15,15 +15,6 @@
 
 namespace farpipe {
 
-// What the `finished` marker records. That of release 0.3.0 or earlier has no field.
-struct FinishedMarker {
-  int checkpoint_count = 0;         // Of the final step, in the marker's directory.
-  std::set<std::string> sites;      // Those that hold the final step.
-  std::set<Step> unmirrored_steps;  // The retained steps that may be in only one site.
-  PinSet checked_pins;              // Those that `sites` and `unmirrored_steps` account for.
-  bool operator==(const FinishedMarker&) const = default;
-};
-
 // The replacement of the policy under which a state directory's checkpoints were kept.
 struct PolicyChange {
   std::filesystem::path directory;
@@ -74,10 +65,10 @@ class RetentionFiles {
   // Empty if it is missing or damaged.
   std::optional<RetentionPolicy> ReadPolicy() const;
 
-  // Empty unless the run has finished.
-  std::optional<FinishedMarker> ReadFinishedMarker(Digest run_id) const;
-  bool IsFinished(Digest run_id) const { return ReadFinishedMarker(run_id).has_value(); }
-  void MarkFinished(Digest run_id, const FinishedMarker& marker = {});
+  // The marker says that the directory's worker has seen the end of the run, and nothing about
+  // copies.
+  bool IsFinished(Digest run_id) const;
+  void MarkFinished(Digest run_id);
   void RemoveFinishedMarker();
 
  private:

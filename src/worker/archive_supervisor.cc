@@ -151,14 +151,20 @@ void ArchiveSupervisor::FillStatus(StatusReport& status) const {
 
 void ArchiveSupervisor::UpdateOutcome(NodeOutcome& outcome) const {
   if (!archiver_ || outcome.kind != NodeOutcome::Kind::kFinished) return;
-  const ArchiveStatus status = archiver_->GetStatus();
-  if (status.is_off_site && status.IsComplete() && std::exchange(outcome.is_unmirrored, false)) {
+  ArchiveStatus status = archiver_->GetStatus();
+  // The archiver may not have read the newest pins from the disk yet.
+  status.SetSteps(status.steps, runs_, outcome.pins);
+  // The archive is one site, so the workers must have shown a copy too.
+  if (status.is_off_site && status.IsComplete() && outcome.site_count > 0 &&
+      std::exchange(outcome.is_unmirrored, false)) {
     outcome.message = "The sites do not all have their copies, but the archive counts as a site.";
   }
   outcome.message += " " + DescribeArchivedEnd(status);
   // A run in one site relies on the archive for its second copy. A lost pin has no first one.
   const bool has_failed =
-      status.newest_step < status.snapshot_step || (!status.IsComplete() && !status.error.empty());
+      status.newest_step < status.snapshot_step ||
+      (!status.IsComplete() && !status.error.empty()) ||
+      !std::ranges::includes(outcome.lost_steps, status.missing_permanent_steps);
   outcome.is_unmirrored |= status.is_off_site && has_failed && outcome.site_count < 2;
 }
 

@@ -66,7 +66,7 @@ class DirectoryFiles final : public SharedFiles {
     content_key_.reset();
     content_ = {};
     SharedFileList list = inputs_;
-    list.keys.merge(pinned_files_.ListKeys(pins));
+    pinned_files_.AddFiles(pins, list);
     return list;
   }
 

@@ -49,13 +49,16 @@ void PinnedFiles::AddStates(int run_index, const CommitRecord& commit) {
   }
 }
 
-std::set<SharedFileKey> PinnedFiles::ListKeys(const PinSet& pins) {
-  std::set<SharedFileKey> keys;
+void PinnedFiles::AddFiles(const PinSet& pins, SharedFileList& list) {
+  std::set<SharedFileKey>& keys = list.keys;
+  std::set<StepId> unlogged_steps;
   states_.clear();
   for (int pin_run_index = 0; pin_run_index < GetCurrentRunIndex(history_); ++pin_run_index) {
     for (const Step step : ListAbandonedPins(pins, history_, pin_run_index)) {
       const int run_index = FindComputingRun(history_, pin_run_index, step);
-      for (const CommitRecord& commit : reader_.SelectRun(run_index).ReadCommits(step, 1)) {
+      const std::vector<CommitRecord> commits = reader_.SelectRun(run_index).ReadCommits(step, 1);
+      if (commits.empty()) unlogged_steps.insert({run_index, step});
+      for (const CommitRecord& commit : commits) {
         if (keys.insert(GetLogKey(run_index, step)).second) AddStates(run_index, commit);
       }
     }
@@ -63,7 +66,11 @@ std::set<SharedFileKey> PinnedFiles::ListKeys(const PinSet& pins) {
   for (const auto& [key, state] : states_) {
     if (!damaged_keys_.contains(key)) keys.insert(key);
   }
-  return keys;
+  if (unlogged_steps.empty()) return;
+  for (const CheckpointFile& file : reader_.ListAllCheckpointFiles()) {
+    const StepId id = IdentifyStep(history_, file.run_index, file.step);
+    if (unlogged_steps.contains(id)) list.unlogged_steps.emplace(id.run_index, id.step.value());
+  }
 }
 
 void PinnedFiles::ReadStateBlock(const SharedFileKey& key, uint64_t offset,

@@ -18,7 +18,7 @@ class PinnedFiles {
               const RunHistory& history)
       : reader_(file_system, directory, history), history_(history) {}
 
-  std::set<SharedFileKey> ListKeys(const PinSet& pins);
+  void AddFiles(const PinSet& pins, SharedFileList& list);
   void ReadStateBlock(const SharedFileKey& key, uint64_t offset, std::span<uint8_t> output);
   void WriteStateBlock(Store& store, const SharedFileKey& key, uint64_t offset,
                        std::span<const SharedBytes> parts);
@@ -38,9 +38,9 @@ class PinnedFiles {
 
   const StoreReader reader_;
   const RunHistory history_;
-  std::map<SharedFileKey, State> states_;                      // As of the last ListKeys.
+  std::map<SharedFileKey, State> states_;                      // As of the last AddFiles.
   std::map<std::pair<int, int64_t>, SharedFileKey> log_keys_;  // As of the last ReadLog of each.
-  std::set<SharedFileKey> damaged_keys_;  // ListKeys omits them until a copy replaces the file.
+  std::set<SharedFileKey> damaged_keys_;  // AddFiles omits them until a copy replaces the file.
   std::map<SharedFileKey, CheckpointReader> state_readers_;
   std::optional<CheckpointWriter> writer_;
   int written_run_index_ = 0;

@@ -135,6 +135,9 @@ StartupState CreateStartupState(WorkerOptions& options, StartupRun run, bool is_
   if (replay.run_index)
     state.computed_config = CreateReplayConfig(options.config, *replay.run_index);
   ValidateWorkerOptions(options);
+  if (std::string warning = CheckSite(options); !warning.empty()) {
+    state.warnings.push_back(std::move(warning));
+  }
   const Config& config = options.config;
   const auto excess_retention = DescribeExcessRetention(options.state_directory, config);
   if (excess_retention && config.history.empty() && HasStoredRun(options.state_directory)) {

@@ -270,7 +270,7 @@ void Worker::StartNode() {
     SpawnTask(io_context_.get_executor(), replay_supervisor_.WatchNode(*runner_));
 }
 
-// The node may rely on `finished` markers, and never meets the workers of a conflicting run.
+// The node never meets the workers of a conflicting run.
 void Worker::OnNodeOutcome(NodeOutcome outcome) {
   archive_supervisor_.UpdateOutcome(outcome);
   const std::map<WorkerName, ConflictingRun> conflicts = joiner_.ListConflicts();

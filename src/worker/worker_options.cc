@@ -1,6 +1,9 @@
 #include "worker/worker_options.h"
 
 #include <fcntl.h>
+#include <fmt/ranges.h>
+
+#include <set>
 
 #include "base/error.h"
 #include "transport/address.h"
@@ -16,6 +19,15 @@ void ValidateRemoteAddress(std::string_view option, const std::string& text) {
   if (address.port == 0 || IsWildcardHost(address.host)) {
     throw Error("{} ({}) must name a host and a port that can be dialled", option, text);
   }
+}
+
+// Workers of [cluster] without a site name none.
+std::set<std::string> ListClusterSites(const ClusterConfig& cluster) {
+  std::set<std::string> sites;
+  for (const WorkerConfig& worker : cluster.workers) sites.insert(worker.site);
+  sites.erase(WorkerConfig().site);
+  for (const LinkConfig& link : cluster.links) sites.insert(link.sites.begin(), link.sites.end());
+  return sites;
 }
 
 }  // namespace
@@ -38,6 +50,29 @@ void ValidateWorkerOptions(const WorkerOptions& options) {
   if (options.report_descriptor >= 0 && fcntl(options.report_descriptor, F_GETFD) < 0) {
     throw Error("--report-fd ({}) is not an open descriptor", options.report_descriptor);
   }
+}
+
+// A misspelled site would count as a further one, and get the mirrors.
+std::string CheckSite(const WorkerOptions& options) {
+  const ClusterConfig& cluster = options.config.cluster;
+  const std::set<std::string> sites = ListClusterSites(cluster);
+  if (options.IsLaunched() || sites.empty()) return "";
+  const auto entry = std::ranges::find(cluster.workers, options.name, &WorkerConfig::name);
+  if (entry != cluster.workers.end() && sites.contains(entry->site)) {
+    if (entry->site == options.site) return "";
+    if (!sites.contains(options.site)) {
+      throw Error("--site ({}) must be {}, because cluster.workers lists worker {} in that site",
+                  options.site, entry->site, options.name);
+    }
+    return fmt::format(
+        "cluster.workers lists worker {} in site {}, but its copies count for --site ({})",
+        options.name, entry->site, options.site);
+  }
+  if (sites.contains(options.site)) return "";
+  return fmt::format(
+      "--site ({}) is none of the sites in [cluster] ({}). It counts as a further site, and may "
+      "get the only mirror of a step; restart this worker if the name is misspelled",
+      options.site, fmt::join(sites, ", "));
 }
 
 ForkTarget GetForkTarget(const WorkerOptions& options) {

@@ -18,8 +18,7 @@ LONG_FAULT_SECONDS = 20
 SEQUENCE_LENGTH = 32
 FORK_PATTERN = re.compile(r"Run (\w+) is a fork of run (\w+) at step (\d+)")
 UNMIRRORED_END_PATTERN = re.compile(
-    r"The final step (?:is in each of the sites [^.]*|was in each of the sites [^.]* when the run "
-    r"finished\. This start has not checked the other sites' copies)\."
+    r"The final step is in each of the sites [^.]*\."
     r" Step ([\d, ]+) is not mirrored[^.]*\."
 )
 PHASES = {

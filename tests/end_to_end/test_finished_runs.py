@@ -8,7 +8,7 @@ from fork_helpers import WorkerGroup, fork_directory, read_commits
 from launched_run import (FIXED_STAGES, check_success, create_workers, read_tree, run_farpipe,
                           wait_until)
 from run_layout import list_checkpoint_paths, list_run_directories
-from test_mirroring import machines  # noqa: F401
+from test_mirroring import UNMIRRORED_EXIT_STATUS, machines  # noqa: F401
 
 SHORT_RUN = {"model.layers_per_stage": [1, 1], "training.steps": 8, **FIXED_STAGES}
 
@@ -81,10 +81,10 @@ def test_restarted_site_does_not_confirm_the_copy_of_an_absent_site(run, machine
     assert log_path.read_text().splitlines()[-1] == "The final step is in each of the sites a, b."
     shutil.rmtree(run.get_worker_directory("b1"))
     machines.start_workers("a0")
-    machines.wait_for_exits()
-    last_line = log_path.read_text().splitlines()[-1]
-    assert last_line == ("The final step was in each of the sites a, b when the run finished. "
-                         "This start has not checked the other sites' copies.")
+    machines.wait_for_exits(UNMIRRORED_EXIT_STATUS)
+    assert log_path.read_text().splitlines()[-1] == (
+        "The run is finished, but its copies are unchecked, because stage 1 has no reachable "
+        "replica. Start workers of all stages and sites before releasing any site.")
 
 
 def test_restored_worker_does_not_complete_the_majority_of_a_second_fork(run):

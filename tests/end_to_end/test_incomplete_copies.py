@@ -47,7 +47,7 @@ def test_emptied_site_does_not_accept_a_finished_marker_after_a_restart(run, mac
                "a0 exits")
     assert not (get_run_directory(run.get_worker_directory("b0")) / "finished").exists()
     assert machines.processes["b0"].poll() is None
-    assert "lacks the `finished` marker" in read_log(run, "a0").splitlines()[-1]
+    assert "its copies are unchecked" in read_log(run, "a0").splitlines()[-1]
     machines.start_workers("a0", "a1")
     machines.wait_for_exits()
     machines.export_step(["b0"], 3)
@@ -61,7 +61,7 @@ def test_marker_of_release_030_names_no_site(run, machines):
     path.write_text(path.read_text().splitlines()[0] + "\n")  # 0.3.0 wrote only the run ID.
     machines.start_workers("c2")
     machines.wait_for_exits(test_mirroring.UNMIRRORED_EXIT_STATUS)
-    assert "Export it before releasing any site" in read_log(run, "c2").splitlines()[-1]
+    assert "its copies are unchecked" in read_log(run, "c2").splitlines()[-1]
 
 
 def test_run_finishes_with_a_damaged_abandoned_pin(run, machines):
@@ -82,8 +82,9 @@ def test_run_finishes_with_a_damaged_abandoned_pin(run, machines):
     machines.start_workers("b1x")
     machines.wait_for_step("b1x", 30)
     shorten_run(run, machines, "--set", "optimizer.learning_rate=0.001")
-    machines.wait_for_exits()
+    machines.wait_for_exits(test_mirroring.UNMIRRORED_EXIT_STATUS)
     assert path.name in read_log(run, "a0")
+    assert "Step 40 is not mirrored" in read_log(run, "a0").splitlines()[-1]
 
 
 def test_damaged_tokenizer_is_not_replicated(run, machines):

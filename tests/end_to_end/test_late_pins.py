@@ -51,11 +51,11 @@ def test_finished_workers_report_and_then_mirror_a_new_pin(run, machines):  # no
         return (run.directory / "a0x.log").read_text().splitlines()[-1]
 
     last_line = restart_workers("a0x", exit_code=UNMIRRORED_EXIT_STATUS)
-    assert "Step 7 was pinned after the end" in last_line
+    assert "its copies are unchecked" in last_line
     assert "Step 7" not in restart_workers(*names)
     for site in "ab":
         machines.export_step([name for name in names if name[0] == site], 7)
-    assert "Step 7" not in restart_workers("a0x")
+    assert "Step 7" not in restart_workers("a0x", exit_code=UNMIRRORED_EXIT_STATUS)
 
 
 def test_damaged_policy_pins_the_steps_that_all_stages_store(run):

@@ -3,7 +3,6 @@
 #include <cstdlib>
 
 #include "base/random.h"
-#include "protocol/durability/shared_file_rule.h"
 #include "protocol/scheduling/cluster_model.h"
 
 namespace farpipe {
@@ -176,20 +175,21 @@ std::set<std::string> CopyPlanner::ListFinalSites(const StageView& view) const {
   const Step final_step = context_.retention.final_step;
   const StateView* final_state = FindOrNull(view.states, final_step);
   const WorkerList& members = membership_.ListReachable();
-  // The copies of a draining worker may be gone by the time that a site is released.
+  // The copies of a draining worker may be gone by the time that a site is released. A worker
+  // that is not ready may have further pins.
   if (final_state == nullptr || view.committed_step < final_step ||
       membership_.HasDrainingWorker() || (!SpansSites(members) && context_.expects_other_site) ||
-      !ListUnmirroredAbandonedPins(members).empty()) {
+      !std::ranges::all_of(members, &WorkerInfo::ready)) {
     return {};
   }
-  for (const auto& [step, state] : view.states) {
-    if (!context_.IsPermanent(step) && !context_.retention.IsRetainedSnapshot(step, final_step))
-      continue;
+  for (const auto& [step, reason] : context_.ListLineageSteps(final_step)) {
+    const StateView* state = FindOrNull(view.states, step);
+    if (state == nullptr) continue;  // See ListUncopyableSteps.
     // A snapshot for which no other disk has space stays where it is.
     const WorkerList expected =
-        context_.IsPermanent(step) ? members : ListWorkingDisks(state.disk_holders);
-    if (CanAddCopy(view, state, true) ||
-        (!expected.empty() && !IsMirrored(state.confirmed_holders, expected))) {
+        reason == RetentionReason::kSnapshot ? ListWorkingDisks(state->disk_holders) : members;
+    if (CanAddCopy(view, *state, true) ||
+        (!expected.empty() && !IsMirrored(state->confirmed_holders, expected))) {
       return {};
     }
   }
@@ -197,17 +197,11 @@ std::set<std::string> CopyPlanner::ListFinalSites(const StageView& view) const {
 }
 
 std::set<Step> CopyPlanner::ListUncopyableSteps(const StageView& view) const {
-  const std::vector<Step> lost_pins = ListLostPins(view);
-  std::set<Step> steps(lost_pins.begin(), lost_pins.end());
-  const RetentionPolicy& policy = context_.retention;
-  for (Step step(policy.snapshot_every); step < policy.final_step;
-       step = step + policy.snapshot_every) {
-    if (!policy.IsRetainedSnapshot(step, policy.final_step)) continue;
+  std::set<Step> steps;
+  for (const auto& [step, reason] : context_.ListLineageSteps(context_.retention.final_step)) {
     const StateView* state = FindOrNull(view.states, step);
     if (state == nullptr || !SpansSites(state->confirmed_holders)) steps.insert(step);
   }
-  std::ranges::copy_if(policy.origin_steps, std::inserter(steps, steps.end()),
-                       [&](Step step) { return step > Step(0) && !view.states.contains(step); });
   return steps;
 }
 
@@ -265,16 +259,17 @@ std::vector<Step> CopyPlanner::ListUnmirroredSteps(const StageView& view) const 
       membership_.ListUnreachable(), std::back_inserter(known), [&](const WorkerInfo* worker) {
         return !worker->is_draining && !context_.forgotten_workers.contains(worker->name);
       });
+  const std::map<Step, RetentionReason> retained = context_.ListLineageSteps(view.committed_step);
   for (const auto& [step, state] : view.states) {
-    if (step == Step(0) || step > view.committed_step) continue;
+    const RetentionReason* reason = FindOrNull(retained, step);
+    const bool is_permanent = reason != nullptr && *reason != RetentionReason::kSnapshot;
     bool is_safe = true;
-    if (context_.IsPermanent(step) && has_other_site) {
+    if (is_permanent && has_other_site) {
       is_safe = IsMirrored(state.confirmed_holders, known);
-    } else if (step == view.committed_step && !context_.IsPermanent(step)) {
+    } else if (step == view.committed_step && step > Step(0) && !is_permanent) {
       // Its holders log the commit a moment after the leader learns of it.
       is_safe = IsOnEnoughMachines(state.resumable_holders, known);
-    } else if (context_.IsPermanent(step) ||
-               context_.retention.IsRetainedSnapshot(step, view.committed_step)) {
+    } else if (reason != nullptr) {
       is_safe = IsOnEnoughMachines(state.confirmed_holders, known);
     }
     if (!is_safe) steps.push_back(step);

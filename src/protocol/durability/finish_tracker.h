@@ -3,31 +3,27 @@
 #include <map>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "protocol/durability/site_tracker.h"
-#include "protocol/storage/checkpoint_manager.h"
-#include "store/retention_files.h"
+#include "protocol/messages/mirror_check.h"
 
 namespace farpipe {
 
-// Decides whether the run is finished for this worker: while an EndRecord covers two sites, or the
-// only site that it can reach. Keeps the `finished` marker in step with that.
+// Decides whether the run is finished for this worker, and whether a site may be released. Only a
+// current MirrorCheck shows the latter. The `finished` marker is no evidence of any copy: it only
+// tells a restarted worker that the others have exited, so that it does not wait for them for ever.
 class FinishTracker {
  public:
   FinishTracker(Context& context, const Overlay& overlay, Disk& disk, const Ledger& ledger,
-                const CheckpointManager& checkpoints, const SiteTracker& sites)
-      : context_(context),
-        overlay_(overlay),
-        disk_(disk),
-        ledger_(ledger),
-        checkpoints_(checkpoints),
-        sites_(sites) {}
+                const SiteTracker& sites)
+      : context_(context), overlay_(overlay), disk_(disk), ledger_(ledger), sites_(sites) {}
 
-  void OnSessionOpened(const WorkerName& peer) { neighbor_gossip_[peer] = {}; }
-  void OnSessionClosed(const WorkerName& peer) { neighbor_gossip_.erase(peer); }
+  void OnSessionOpened(const WorkerName& peer) { neighbors_[peer] = {}; }
+  void OnSessionClosed(const WorkerName& peer) { neighbors_.erase(peer); }
   void OnGossip(const WorkerName& peer, const Gossip& gossip);
-  void OnFinishedMarkerFound(const FinishedMarker& marker);
-  // Sets Context::is_finished.
+  void OnFinishedMarkerFound() { has_marker_ = has_seen_end_ = is_restart_ = true; }
+  // Sets Context::is_finished and Context::mirror_check.
   void UpdateFinishedState();
 
   // For this worker's Gossip.
@@ -42,46 +38,42 @@ class FinishTracker {
   std::optional<Stage> FindMissingStage() const;
 
  private:
-  bool HasLaggingNeighbor() const;
-  void MergeMarkerSites(const std::set<std::string>& sites);
-  bool AreMarkersSufficient() const;
-  // Whether the run is finished for this worker if the final step is in `sites`.
-  bool CoversSites(const std::set<std::string>& sites) const;
-  // The steps of the active pins that are not in EndRecord::checked_pins.
-  std::set<Step> ListUncheckedPinSteps() const;
-  // Whether there are such steps, and the workers that can mirror them are reachable or expected.
-  bool MustMirrorNewPins() const;
-  // Returns null unless the run is finished for this worker.
-  const std::set<std::string>* FindFinalSites() const;
+  struct Neighbor {
+    Step agreed_step;
+    Digest check_digest;
+  };
+
+  void AddCheck(const MirrorCheck& check);
+  void SelectCheck();
+  bool HasNeighborWithoutCheck() const;
+  // Whether this worker has waited long enough for the stages that could repeat the check.
+  bool UpdateStageWait();
   void UpdateDiskFailures();
-  bool HasUnverifiedFinalStep() const;
-  // Whether the checkpoints that this worker's marker counts are still being read.
-  bool IsVerifying() const;
-  std::string DescribeSingleSite() const;
-  std::string DescribeMirror(const std::set<std::string>& sites) const;
-  // Returns the reasons not to release one of two or more `sites`, or an empty string.
-  std::string DescribeMirrorRisks(const std::set<std::string>& sites) const;
-  // So that a restart does not wait for workers that have exited.
   void UpdateFinishedMarker();
+  std::string DescribeUncheckedCopies() const;
+  std::string DescribeSingleSite() const;
+  std::string DescribeMirror() const;
 
   Context& context_;
   const Overlay& overlay_;
   Disk& disk_;
   const Ledger& ledger_;
-  const CheckpointManager& checkpoints_;
   const SiteTracker& sites_;
-  std::map<WorkerName, Gossip> neighbor_gossip_;
+  std::map<WorkerName, Neighbor> neighbors_;
   Time neighbor_fetch_time_ = Time::min();
-  // See EndRecord.
-  std::optional<std::set<std::string>> marker_sites_;
-  bool are_markers_void_ = false;
-  bool has_late_worker_ = false;
-  std::optional<bool> had_commits_;  // When the store was opened.
-  std::optional<FinishedMarker> stored_marker_;
-  // The workers with a disk error just before the run finished, and those with a new one since.
+  // The latest ones, oldest first. A check may arrive before the records of its members do.
+  std::vector<MirrorCheck> checks_;
+  Digest check_digest_;  // Of Context::mirror_check.
+  // The versions of the membership and of the pins for which SelectCheck has run.
+  std::optional<std::pair<uint64_t, size_t>> selection_version_;
+  std::optional<Time> stage_wait_time_;
+  std::optional<Time> update_time_;  // Of the last UpdateFinishedState.
+  // The workers with a disk error just before the check, and those with a new one since.
   std::set<WorkerName> early_disk_failures_;
   std::set<WorkerName> late_disk_failures_;
-  bool has_finished_marker_ = false;  // At the start.
+  bool has_seen_end_ = false;  // In this process or in an earlier one.
+  bool is_restart_ = false;    // See EndRecord.
+  bool has_marker_ = false;
   bool is_writing_marker_ = false;
 };
 

@@ -43,10 +43,4 @@ bool IsMirrored(const WorkerList& holders, const WorkerList& members) {
          (SpansSites(ListWorkingDisks(holders)) || !SpansSites(members));
 }
 
-void MergeSiteRecord(const std::set<std::string>& sites, const std::string& own_site,
-                     std::set<std::string>& merged) {
-  if (sites.size() < 2 && !sites.contains(own_site)) return;
-  if (sites.size() != merged.size() ? sites.size() > merged.size() : sites > merged) merged = sites;
-}
-
 }  // namespace farpipe

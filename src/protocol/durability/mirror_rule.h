@@ -25,9 +25,4 @@ bool IsOnEnoughMachines(const WorkerList& holders, const WorkerList& members);
 // The same for both machines and sites.
 bool IsMirrored(const WorkerList& holders, const WorkerList& members);
 
-// Keeps the greater of two records of the sites that hold the final step. Their union would claim
-// a mirror that nobody has seen. A record of one site is only valid in that site.
-void MergeSiteRecord(const std::set<std::string>& sites, const std::string& own_site,
-                     std::set<std::string>& merged);
-
 }  // namespace farpipe

@@ -47,38 +47,34 @@ const WorkerInfo* FindMirrorTarget(const SharedFileKey& key, const WorkerList& a
   return nullptr;
 }
 
-std::set<int64_t> ListUnmirroredAbandonedPins(const WorkerList& members) {
-  std::set<int64_t> steps;
-  for (const auto& [key, holders] : ListFileHolders(members)) {
-    if (key.kind == SharedFileKind::kPinnedState && !IsMirrored(holders, members)) {
-      steps.insert(key.step);
-    }
+AbandonedPinStatus GetAbandonedPinStatus(const Context& context, const WorkerList& members) {
+  AbandonedPinStatus status;
+  std::map<PinKey, std::set<int>> held_stages;
+  std::set<PinKey> logged_steps;
+  for (auto& [key, holders] : ListFileHolders(members)) {
+    const PinKey id = key.GetPinKey();
+    if (key.kind == SharedFileKind::kPinnedLog) logged_steps.insert(id);
+    if (key.kind != SharedFileKind::kPinnedState) continue;
+    held_stages[id].insert(key.stage_index);
+    std::erase_if(holders, [&](const WorkerInfo* holder) {
+      return holder->shared_files.unverified_steps.contains(id);
+    });
+    if (!IsMirrored(holders, members)) status.unmirrored_steps.emplace(key.step);
   }
-  return steps;
-}
-
-std::set<int64_t> ListLostAbandonedPins(const Context& context, const WorkerList& members) {
-  std::set<int64_t> steps;
-  const auto holders = ListFileHolders(members);
-  const RunHistory& history = context.options.history;
-  // Several abandoned lineages may have a step of the same number.
-  const auto find_computing_run = [&](int run_index, int64_t step) {
-    return run_index < std::ssize(history) ? FindComputingRun(history, run_index, Step(step))
-                                           : run_index;
-  };
-  for (const Pin& pin : ListActivePins(context.pins.entries())) {
-    if (IsInLine(context.options.history, pin.run_index, Step(pin.step))) continue;
-    std::set<int> stages;
-    for (const auto& [key, workers] : holders) {
-      if (key.kind == SharedFileKind::kPinnedState && key.step == pin.step &&
-          find_computing_run(key.run_index, key.step) ==
-              find_computing_run(pin.run_index, pin.step)) {
-        stages.insert(key.stage_index);
-      }
-    }
-    if (std::ssize(stages) < context.GetStageCount()) steps.insert(pin.step);
+  const WorkerList working = ListWorkingDisks(members);
+  const uint64_t pin_count = context.pins.entries().size();
+  for (const auto& [pin, reason] : context.ListRetainedSteps(Step(0))) {
+    const PinKey id(pin.run_index, pin.step.value());
+    if (std::ssize(held_stages[id]) == context.GetStageCount()) continue;
+    status.is_complete = false;
+    const bool is_pending = std::ranges::any_of(working, [&](const WorkerInfo* worker) {
+      const SharedFileList& files = worker->shared_files;
+      return files.pin_count.value_or(pin_count) != pin_count ||
+             (files.unlogged_steps.contains(id) && logged_steps.contains(id));
+    });
+    (is_pending ? status.unmirrored_steps : status.lost_steps).insert(pin.step);
   }
-  return steps;
+  return status;
 }
 
 }  // namespace farpipe

@@ -18,9 +18,13 @@ std::set<InputReference> ListHeldInputs(const WorkerList& workers);
 const WorkerInfo* FindMirrorTarget(const SharedFileKey& key, const WorkerList& holders,
                                    const WorkerList& members);
 
-// The abandoned pinned steps of which one of `members` has a state that is not mirrored.
-std::set<int64_t> ListUnmirroredAbandonedPins(const WorkerList& members);
-// The abandoned pinned steps of which none of `members` has some stage.
-std::set<int64_t> ListLostAbandonedPins(const Context& context, const WorkerList& members);
+// Where the pins that a rollback has abandoned are.
+struct AbandonedPinStatus {
+  std::set<Step> unmirrored_steps;  // A member has yet to list, verify or fetch a file of each.
+  std::set<Step> lost_steps;        // No member has some stage of each.
+  bool is_complete = true;          // Members list every stage of every pin.
+};
+
+AbandonedPinStatus GetAbandonedPinStatus(const Context& context, const WorkerList& members);
 
 }  // namespace farpipe

@@ -57,8 +57,13 @@ void SiteTracker::ObserveMembers() {
     context_.members_checksum = 0;
     for (const WorkerInfo* worker : membership.ListReachable()) {
       context_.members_checksum +=
-          RandomStream{worker->incarnation}.GetBits(worker->disk_error.empty() ? 0 : 1);
+          RandomStream{worker->incarnation, worker->evidence_version}.GetBits(
+              (worker->disk_error.empty() ? 0 : 1) + (worker->ready ? 0 : 2));
     }
+  }
+  if (std::exchange(mirror_checksum_, context_.GetMirrorChecksum()) !=
+      context_.GetMirrorChecksum()) {
+    context_.mirror_change_time = context_.now;
   }
   context_.expects_other_site =
       context_.now < context_.other_site_contact_time + kSiteReturnTimeout ||

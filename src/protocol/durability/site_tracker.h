@@ -38,6 +38,7 @@ class SiteTracker {
   std::set<std::string> reachable_sites_{context_.options.site};
   std::set<std::string> known_sites_{context_.options.site};
   uint64_t membership_version_ = 0;
+  uint64_t mirror_checksum_ = 0;
   Time ready_time_{};  // When the disk became ready.
 };
 

@@ -151,6 +151,7 @@ void LinkState::SetOwnCondition(bool ready, const std::string& disk_error) {
       own_record_.is_reserve == context_.is_reserve &&
       own_record_.unlisted_steps == context_.unlisted_steps &&
       own_record_.is_draining == context_.is_draining &&
+      own_record_.evidence_version == context_.evidence_version &&
       own_record_.job_failure == context_.job_failure &&
       own_record_.has_data == (dataset != nullptr) &&
       own_record_.data_error == context_.data_error &&
@@ -173,6 +174,7 @@ void LinkState::SetOwnCondition(bool ready, const std::string& disk_error) {
   own_record_.is_reserve = context_.is_reserve;
   own_record_.unlisted_steps = context_.unlisted_steps;
   own_record_.is_draining = context_.is_draining;
+  own_record_.evidence_version = context_.evidence_version;
   own_record_.job_failure = context_.job_failure;
   own_record_.data_error = context_.data_error;
   own_record_.lacks_initial_weights = context_.lacks_initial_weights;

@@ -119,6 +119,13 @@ void Overlay::MaintainSessions() {
   }
 }
 
+// The peer's clock for the session may have started earlier than this one.
+bool Overlay::MayCloseAsIdle(const WorkerName& peer) const {
+  const auto* session = FindOrNull(router_.sessions(), peer);
+  return session != nullptr && context_.now > session->last_use + kUnusedSessionTimeout / 2 &&
+         membership_.ListReachable().size() > context_.options.thresholds.max_idle_sessions;
+}
+
 Time Overlay::UpdateSessions() {
   const Time next_time = link_state_.FloodChanges();
   if (context_.now >= next_maintenance_time_) {

@@ -97,6 +97,8 @@ class Overlay {
   // The bounded subset of neighbours that floods go to.
   const std::vector<WorkerName>& ListFloodPeers() const { return link_state_.ListFloodPeers(); }
   std::vector<WorkerName> ListNeighbors() const;
+  // Whether either end may close the session with `peer` now, only because it is idle.
+  bool MayCloseAsIdle(const WorkerName& peer) const;
 
   const Membership& membership() const { return membership_; }
   SlowLinks& slow_links() { return router_.slow_links(); }

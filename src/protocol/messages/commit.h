@@ -12,6 +12,7 @@
 #include "protocol/host.h"
 #include "protocol/messages/membership.h"
 #include "protocol/messages/message_fields.h"
+#include "protocol/messages/mirror_check.h"
 #include "store/checkpoint_file.h"
 #include "store/pins.h"
 
@@ -48,21 +49,6 @@ struct Suspicion {
   bool AppliesTo(Stage stage) const { return version % 2 == 1 || stages.contains(stage); }
 };
 using Suspicions = std::map<WorkerName, Suspicion>;
-
-// What a worker knows about the end of the run. Each set names the sites that hold every stage of
-// the final step. If there are several, the other retained steps survive the loss of any one site.
-struct EndRecord {
-  std::set<std::string> final_sites;                  // Empty until the leaders have found them.
-  std::optional<std::set<std::string>> marker_sites;  // From `finished` markers.
-  bool are_markers_void = false;    // A worker has lost a checkpoint since it wrote its marker.
-  bool is_verifying = false;        // The sender is still reading those checkpoints.
-  bool has_late_worker = false;     // A worker without a marker has met one with a marker.
-  std::set<Step> unmirrored_steps;  // The exceptions: see CopyPlanner::ListUncopyableSteps.
-  PinSet checked_pins;  // The pins that all leaders knew when they found two final sites.
-  std::set<Step> marker_unmirrored_steps;  // The exceptions that the markers name.
-  FARPIPE_MESSAGE(EndRecord, final_sites, unmirrored_steps, marker_sites, are_markers_void,
-                  is_verifying, has_late_worker, checked_pins, marker_unmirrored_steps)
-};
 
 // Lets a neighbour find out what it has missed.
 struct Gossip {

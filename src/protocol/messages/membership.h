@@ -84,12 +84,13 @@ struct WorkerInfo {
   bool is_lagging = false;          // See Context::is_lagging.
   bool is_reserve = false;          // See Context::is_reserve.
   std::set<StepId> unlisted_steps;  // See Context::unlisted_steps.
+  uint32_t evidence_version = 0;    // See Context::evidence_version.
   FARPIPE_MESSAGE(WorkerInfo, is_reserve, is_paused, is_draining, is_lagging, name, sequence,
                   incarnation, stage, site, address, has_home_stage, hosted_stages, max_stage_count,
                   ready, disk_error, has_data, link_throughputs, relative_speed, boundary_creep,
                   train_token_count, machine_id, has_slow_network, has_slow_cpu, job_failure,
                   is_fetching_log, data_error, lacks_initial_weights, shared_files,
-                  is_crash_looping, standby_stages, unlisted_steps)
+                  is_crash_looping, standby_stages, evidence_version, unlisted_steps)
 
   // Such a worker gives up its stages if others can host them. See Withdrawal.
   bool DelaysCommits() const { return is_lagging || is_crash_looping; }

@@ -101,7 +101,9 @@ StageSummary Leader::SummarizeStates(const StageView& view) const {
       }
     }
   }
-  if (!summary.copied_steps.empty()) summary.mirror_checksum = context_.GetMirrorChecksum();
+  if (!summary.copied_steps.empty() || !summary.final_sites.empty()) {
+    summary.mirror_checksum = context_.GetMirrorChecksum();
+  }
   SummarizeTakeover(context_, overlay_.membership(), view, summary);
   return summary;
 }
@@ -282,13 +284,7 @@ void Leader::RunLeaderRound(const std::set<WorkerName>& status_requesters) {
   const StageShares* shares = FindShares();
   run_.Update(summary, FindReportedUnavailability(view),
               shares != nullptr ? shares->mirror_interval_steps : 0);
-  MergeSiteRecord(run_.final_sites(), context_.options.site, context_.final_sites);
-  if (run_.final_sites().size() > 1) {
-    context_.unmirrored_steps.insert(run_.unmirrored_steps().begin(),
-                                     run_.unmirrored_steps().end());
-    for (const Pin& pin : ListActivePins(context_.pins.entries()))
-      context_.checked_pins.insert(pin);
-  }
+  if (run_.mirror_check()) context_.leader_check = run_.mirror_check();
   view.SetBaseStep(run_.GetBaseStep());
   const bool may_plan = MayPlan(view);
   if (may_plan) UpdatePlans(view);

@@ -1,16 +1,11 @@
 #include "protocol/scheduling/run_tracker.h"
 
 #include "protocol/commit/retention_limits.h"
-#include "protocol/durability/mirror_rule.h"
 #include "protocol/durability/takeover_rule.h"
 #include "protocol/storage/disk.h"
 
 namespace farpipe {
 namespace {
-
-// A run ends with a step that is not mirrored only after this long, if a holder may be away. It
-// outlasts a restart, as the wait for a second site does.
-constexpr Duration kHolderReturnTimeout = seconds(15);
 
 void AddSummary(const StageSummary& summary, RunSummary& run) {
   if (!run.common) {
@@ -103,23 +98,9 @@ void RunTracker::Update(const StageSummary& own_summary, Duration reported_unava
   required_run_index_.reset();
   const RunSummary run = MergeSummaries(own_summary);
   limits_.copied_step = Step(0);
-  final_sites_.clear();
+  mirror_check_.reset();
   if (!run.common) return unavailability_.RecordUnknown();
-  const size_t site_count = run.common->final_sites.size();
-  if (site_count > 1 || (site_count == 1 && !SpansSites(membership_.ListReachable()))) {
-    final_sites_ = run.common->final_sites;
-    unmirrored_steps_ = run.common->unmirrored_steps;
-    // No disk has any stage of such a step: it expired before a rollback, or was never saved.
-    if (!context_.has_unavailable_worker) {
-      for (const Step step : run.common->missing_steps) unmirrored_steps_.erase(step);
-    }
-    if (unmirrored_steps_.empty() || !context_.has_unavailable_worker) {
-      holder_wait_time_.reset();
-    } else {
-      if (!holder_wait_time_) holder_wait_time_ = context_.now;
-      if (context_.now < *holder_wait_time_ + kHolderReturnTimeout) final_sites_.clear();
-    }
-  }
+  if (!context_.mirror_check) mirror_check_ = mirror_checker_.CheckMirror(*run.common);
   const TakeoverSteps takeover = limits_.takeover;
   limits_ = ComputeRetentionLimits(context_.retention, *run.common, agreed_step, limits_);
   limits_.takeover = ComputeTakeoverSteps(context_.retention, *run.common, agreed_step, limits_,

@@ -4,6 +4,7 @@
 #include <set>
 #include <vector>
 
+#include "protocol/durability/mirror_checker.h"
 #include "protocol/inbox.h"
 #include "protocol/scheduling/unavailability_timer.h"
 #include "protocol/storage/ledger.h"
@@ -35,10 +36,8 @@ class RunTracker {
   // See Node::FindRequiredRun.
   std::optional<int> FindRequiredRun() const { return required_run_index_; }
   const RetentionLimits& GetRetentionLimits() const { return limits_; }
-  // See EndRecord::final_sites.
-  const std::set<std::string>& final_sites() const { return final_sites_; }
-  // The exceptions of all stages, which are as recent as `final_sites`.
-  const std::set<Step>& unmirrored_steps() const { return unmirrored_steps_; }
+  // Set if the run may finish, and Context::mirror_check does not say so yet.
+  const std::optional<MirrorCheck>& mirror_check() const { return mirror_check_; }
 
   // Returns each stage's receipt for the next commit or null, or none while a stage is unknown.
   std::vector<const StageReceipt*> ListNextReceipts(const StageSummary& own_summary) const;
@@ -64,9 +63,8 @@ class RunTracker {
   std::optional<Step> replay_step_;
   std::optional<int> required_run_index_;
   RetentionLimits limits_;
-  std::set<std::string> final_sites_;
-  std::set<Step> unmirrored_steps_;
-  std::optional<Time> holder_wait_time_;  // Since when the end has waited for an absent holder.
+  MirrorChecker mirror_checker_{context_, membership_};
+  std::optional<MirrorCheck> mirror_check_;
   Step last_agreed_step_;
   UnavailabilityTimer unavailability_;
 };

@@ -201,7 +201,10 @@ void CheckpointManager::CheckFiles() {
       [this, states, schedule_check](Store& store) mutable -> Completion {
         std::erase_if(states, [&](const StateInfo& info) { return store.HasCheckpointFile(info); });
         return [this, states, schedule_check] {
-          for (const StateInfo& info : states) table_.SetVerified(info.digest, false);
+          for (const StateInfo& info : states) {
+            if (table_.Find(info.digest) != nullptr) ++context_.evidence_version;
+            table_.SetVerified(info.digest, false);
+          }
           schedule_check();
         };
       },
@@ -365,6 +368,7 @@ void CheckpointManager::OnReadFailed(StateRead& read, const std::string& error, 
   if (FindEntry(read) == nullptr) return;
   const Digest digest = read.GetInfo().digest;
   Entry failed = table_.Extract(digest);
+  if (failed.is_verified) ++context_.evidence_version;
   if (is_damaged) {
     damaged_.emplace(digest, std::move(failed));
   } else {

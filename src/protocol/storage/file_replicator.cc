@@ -38,8 +38,13 @@ void FileReplicator::ReadBlock(const SharedFileKey& key, uint64_t offset,
         files_->ReadBlock(key, offset, buffer->span());
         return [on_end] { on_end(true); };
       },
-      [this, on_end](const std::string& error) {
+      [this, key, on_end](const std::string& error) {
         context_.RecordWarning(error);
+        if (key.kind == SharedFileKind::kPinnedState) {
+          verified_bytes_.erase(key);
+          retry_times_[key] = context_.now + kListInterval;
+          PublishList();
+        }
         RequestRefresh();
         on_end(false);
       });
@@ -65,12 +70,37 @@ ObjectReader FileReplicator::OpenFile(const ObjectKey& object) {
   };
 }
 
+bool FileReplicator::IsUnverified(const SharedFileKey& key) const {
+  const uint64_t* verified_bytes = FindOrNull(verified_bytes_, key);
+  return key.kind == SharedFileKind::kPinnedState &&
+         (verified_bytes == nullptr || *verified_bytes < key.size_bytes);
+}
+
+// Each change is flooded, so the unverified steps shrink only when the last one is verified.
+void FileReplicator::PublishList() {
+  SharedFileList list = disk_list_;
+  std::erase_if(list.keys, [&](const SharedFileKey& key) { return retry_times_.contains(key); });
+  for (const SharedFileKey& key : list.keys) {
+    if (IsUnverified(key)) list.unverified_steps.insert(key.GetPinKey());
+  }
+  if (list_ && !list.unverified_steps.empty()) {
+    list.unverified_steps.insert(list_->unverified_steps.begin(), list_->unverified_steps.end());
+  }
+  if (list_ && list_->pin_count == list.pin_count &&
+      !std::ranges::includes(list.keys, list_->keys)) {
+    ++context_.evidence_version;
+  }
+  membership_version_ = 0;
+  list_ = list;
+  overlay_.SetSharedFiles(list);
+}
+
 void FileReplicator::VerifyNextBlock() {
-  const auto key = std::ranges::find_if(list_.value().keys, [&](const SharedFileKey& candidate) {
-    return candidate.kind == SharedFileKind::kPinnedState &&
-           verified_bytes_[candidate] < candidate.size_bytes;
+  const auto key = std::ranges::find_if(disk_list_.keys, [&](const SharedFileKey& candidate) {
+    const Time* retry_time = FindOrNull(retry_times_, candidate);
+    return IsUnverified(candidate) && (retry_time == nullptr || context_.now >= *retry_time);
   });
-  if (is_verifying_ || key == list_->keys.end()) return;
+  if (is_verifying_ || key == disk_list_.keys.end()) return;
   is_verifying_ = true;
   const uint64_t offset = verified_bytes_[*key];
   const uint64_t size_bytes =
@@ -78,7 +108,11 @@ void FileReplicator::VerifyNextBlock() {
   ReadBlock(*key, offset, std::make_shared<Buffer<uint8_t>>(size_bytes),
             [this, key = *key, end = offset + size_bytes](bool has_succeeded) {
               is_verifying_ = false;
-              verified_bytes_[key] = has_succeeded ? end : key.size_bytes;
+              if (!has_succeeded) return;
+              verified_bytes_[key] = end;
+              if (end < key.size_bytes) return;
+              retry_times_.erase(key);
+              PublishList();
             });
 }
 
@@ -106,6 +140,7 @@ void FileReplicator::WriteBlock(const SharedFileKey& key,
           write->Close(Status::kSaved);
           has_partial_file_ = false;
           verified_bytes_[key] = key.size_bytes;
+          retry_times_.erase(key);
           copy_.reset();
           RequestRefresh();
         };
@@ -150,9 +185,9 @@ void FileReplicator::RefreshList() {
   const auto set_list = [this, pin_version = GetPinVersion()](const SharedFileList& list) {
     is_listing_ = false;
     listed_pin_version_ = pin_version;
-    membership_version_ = 0;
-    list_ = list;
-    overlay_.SetSharedFiles(list);
+    disk_list_ = list;
+    if (context_.options.history.size() > 1) disk_list_.pin_count = pin_version;
+    PublishList();
   };
   // A disk that cannot be written still serves its files.
   disk_.Submit(
@@ -199,8 +234,11 @@ std::vector<FileReplicator::Copy> FileReplicator::ListNeededCopies() const {
     for (const WorkerInfo* holder : holders) copy.source.source_workers.push_back(holder->name);
   };
   for (const auto& [key, holders] : all_holders) {
-    if (own_keys.contains(key) || key.kind == SharedFileKind::kPinnedLog) continue;
-    if (key.kind == SharedFileKind::kInput) {
+    if (own_keys.contains(key)) continue;
+    if (key.kind == SharedFileKind::kPinnedLog) {
+      // This worker saved the state, and switched to the fork before it logged the commit.
+      if (list_->unlogged_steps.contains(key.GetPinKey())) add_copy(key);
+    } else if (key.kind == SharedFileKind::kInput) {
       if (std::ranges::count(peer_inputs_, key.digest, &InputReference::digest) > 0) add_copy(key);
     } else if (FindMirrorTarget(key, holders, members) == self) {
       // A state is listed only together with its commit, so the log comes first.

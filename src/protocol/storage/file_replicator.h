@@ -39,6 +39,8 @@ class FileReplicator {
   }
   void RefreshList();
   void RequestRefresh() { next_refresh_time_ = Time::min(); }
+  bool IsUnverified(const SharedFileKey& key) const;
+  void PublishList();
   void VerifyNextBlock();
   // Calls `on_end` with whether the read succeeded.
   void ReadBlock(const SharedFileKey& key, uint64_t offset,
@@ -53,7 +55,8 @@ class FileReplicator {
   Overlay& overlay_;
   Disk& disk_;
   const std::shared_ptr<SharedFiles> files_ = context_.options.shared_files;
-  std::optional<SharedFileList> list_;
+  SharedFileList disk_list_;
+  std::optional<SharedFileList> list_;  // The published one, without the keys of `retry_times_`.
   std::set<InputReference> peer_inputs_;
   std::shared_ptr<const Dataset> recorded_dataset_;
   std::optional<Copy> copy_;
@@ -63,6 +66,7 @@ class FileReplicator {
   bool is_verifying_ = false;
   bool has_partial_file_ = false;
   std::map<SharedFileKey, uint64_t> verified_bytes_;  // Of the pinned states.
+  std::map<SharedFileKey, Time> retry_times_;  // Of the pinned states whose last read failed.
   uint64_t membership_version_ = 0;
   Time next_scan_time_ = Time::min();  // Of the members' files.
   Time next_refresh_time_ = Time::min();

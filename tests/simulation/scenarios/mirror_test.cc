@@ -428,6 +428,13 @@ class RandomMirrorTest : public MirrorTest, public testing::WithParamInterface<i
     SCOPED_TRACE(reporter.worker.name);
     if (reporter.outcome) {
       SCOPED_TRACE(reporter.outcome->message);
+      if (reporter.outcome->message.find("copies are unchecked") != std::string::npos) {
+        // It lets no site go. A worker may say so only after another has finished.
+        EXPECT_TRUE(reporter.outcome->is_unmirrored);
+        EXPECT_TRUE(has_checked_end_);
+        return;
+      }
+      has_checked_end_ = true;
       if (reporter.outcome->message.find("only in site") != std::string::npos) {
         EXPECT_THAT(ListCompleteSteps(ListSiteMachines(reporter.worker.site)),
                     Contains(Step(kStepCount)));
@@ -469,6 +476,7 @@ class RandomMirrorTest : public MirrorTest, public testing::WithParamInterface<i
   SeededRandom random_{static_cast<uint64_t>(GetParam())};
   RetentionPolicy policy_;
   std::set<std::string> isolated_sites_;
+  bool has_checked_end_ = false;  // A worker has exited after the leaders' check.
 };
 
 TEST_P(RandomMirrorTest, WhatMayBeRemovedHoldsNoOnlyCopy) {

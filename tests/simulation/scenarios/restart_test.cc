@@ -124,10 +124,9 @@ TEST(RestartTest, AWorkerThatKnowsOfItsExclusionStartsNoCommit) {
   Disk disk(worker.context);
   const Ledger ledger(worker.context, worker.overlay, disk);
   InvalidationLog invalidations(worker.context);
-  const CheckpointManager checkpoints(worker.context, disk, ledger);
   const WorkerRoster roster(worker.context, worker.overlay.membership());
   const SiteTracker sites(worker.context, worker.overlay, disk, ledger, roster);
-  const FinishTracker finish(worker.context, worker.overlay, disk, ledger, checkpoints, sites);
+  const FinishTracker finish(worker.context, worker.overlay, disk, ledger, sites);
   const Termination termination(worker.context, worker.overlay, ledger, invalidations, finish);
   invalidations.Merge({{"b"}});
   EXPECT_FALSE(termination.IsShuttingDown());
