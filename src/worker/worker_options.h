@@ -56,8 +56,8 @@ struct WorkerOptions {
 
 // Throws Error, naming the option.
 void ValidateWorkerOptions(const WorkerOptions& options);
-// Compares --site with [cluster]. Throws Error if that lists the worker, but no such site. Returns a
-// warning for any other difference, or else an empty string.
+// Compares --site with [cluster]. Throws Error if that lists the worker, but no such site. Returns
+// a warning for any other difference, or else an empty string.
 std::string CheckSite(const WorkerOptions& options);
 
 // Returns the arguments by which `farpipe fork` reaches this worker's cluster.

@@ -149,8 +149,9 @@ TEST_P(FinishEvidenceTest, SuspendedWorkerDoesNotVouchForAnEmptiedSite) {
 TEST_P(FinishEvidenceTest, LingeringWorkersDoNotVouchForAnEmptiedSite) {
   Cluster& cluster = StartCluster(2, {"a0", "a1", "b1"});
   ExpectStatusZero(cluster.ListMachines());
+  WipeSite("b");
   cluster.StartAllWorkers();
-  RunUntilFinishedPhase(cluster.GetMachine("a0"));
+  RunUntilFinishedPhase(cluster.GetMachine("b1"));
   WipeSite("b");
   cluster.StartAllWorkers();
   ExpectStatusZero(cluster.ListMachines());
@@ -179,19 +180,21 @@ TEST_P(FinishEvidenceTest, RestartRestoresADamagedSnapshot) {
   }
 }
 
-// The slow disks keep their workers running after the holders of the snapshot have exited.
+// The workers that remain have the final step in two sites, but only stage 0 of the snapshot.
 TEST_P(FinishEvidenceTest, WorkersThatExitLastKeepTheResultOfTheCheck) {
-  Cluster& cluster = StartCluster(2, {"a0", "b1"});
+  Cluster& cluster = StartCluster(2, {"a0", "a1", "a1x", "b0", "b1", "b1x"});
   ExpectStatusZero(cluster.ListMachines());
-  MachineList late_machines;
-  for (const char* name : {"a1x", "b0x"}) {
-    late_machines.push_back(&cluster.AddMachine(ParseWorker(name)));
+  MachineList remaining = {&cluster.AddMachine(ParseWorker("a0x"))};
+  for (const char* name : {"a0", "b0"}) remaining.push_back(&cluster.GetMachine(name));
+  for (const char* name : {"a1x", "b1x"}) {
+    remaining.push_back(&cluster.GetMachine(name));
+    DamageStep(*remaining.back(), kSnapshotStep, /*deletes=*/true);
   }
   cluster.StartAllWorkers();
-  for (Machine* machine : late_machines) RunUntilFinishedPhase(*machine);
-  cluster.RunFor(500ms);
-  for (const char* name : {"a0", "b1"}) cluster.KillWorker(cluster.GetMachine(name));
-  ExpectStatusZero(late_machines);
+  for (Machine* machine : remaining) RunUntilFinishedPhase(*machine);
+  cluster.RunFor(2s);
+  for (const char* name : {"a1", "b1"}) cluster.KillWorker(cluster.GetMachine(name));
+  ExpectStatusZero(remaining);
 }
 
 // Each round replaces a site or damages a step, and then starts some workers, at random times.
