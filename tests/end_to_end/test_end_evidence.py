@@ -68,8 +68,10 @@ def test_end_waits_for_the_verification_of_an_abandoned_pin(run, forked_machines
 
 
 def test_holder_without_the_commit_of_an_abandoned_pin_mirrors_it(run, forked_machines):
-    for path in list_pinned_paths(run, ["a0", "a0x"], stage=1):
-        path.unlink()
+    # b1 becomes the target of the mirror of stage 0, and gets the log for that. b1x does not.
+    directory, = run.get_worker_directory("b1x").glob("runs/0-*/checkpoints")
+    for path in list_pinned_paths(run, ["a0", "a0x", "b1"], stage=1):
+        path.rename(directory / path.name)
     for name in ("b1", "b1x"):
         path = max(run.get_worker_directory(name).glob("runs/0-*/commits/*.log"))
         shutil.rmtree(path.parent.with_name("commit_copies"))
