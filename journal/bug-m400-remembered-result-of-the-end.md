@@ -11,7 +11,7 @@ counted, and seven flags guessed when a marker was outdated.
 **Fix.** Status 0 needs a `MirrorCheck`, which only the leaders of all stages can make. It lists the processes and the number of pins that it counted,
 and `IsCheckCurrent` is a function of that list and the membership. So a start of any worker, a new pin, the loss of a verified file or a suspension
 of over 8 s voids it, and the leaders check again. A departure does not, because workers exit at the end. The marker has only the run's ID. It tells a worker that has
-no check to exit with 5 after 15 s without some stage, where one that has not seen the end keeps waiting. The archive counts as a second site only beside
+no check to exit with 5 after 20 s without some stage, where one that has not seen the end keeps waiting. The archive counts as a second site only beside
 a check, and only if it has the pins that the worker knows.
 
 **Tests.** `FinishEvidenceTest`: `LoneRestartDoesNotVouchForAnotherSite`, `SuspendedWorkerDoesNotVouchForAnEmptiedSite`,

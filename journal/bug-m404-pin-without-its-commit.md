@@ -6,7 +6,7 @@
 
 **Cause.** A worker lists a state only with its commit, and only the targets of mirrors fetched the abandoned log.
 
-**Fix.** A worker that has a checkpoint of a pin without its commit says so in `SharedFileList::unlogged_steps`, and fetches the log. The end waits for that,
+**Fix.** A worker that has a checkpoint of a pin without its commit says so in `SharedFileList::pending_pins`, and fetches the log. The end waits for that,
 and gives status 5 if nobody has the log ([M403](bug-m403-end-ignores-abandoned-pins.md)).
 
 **Test.** `test_holder_without_the_commit_of_an_abandoned_pin_mirrors_it`.

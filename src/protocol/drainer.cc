@@ -95,7 +95,8 @@ bool Drainer::AreSharedFilesHandedOver() const {
     if (!ContainsValue(holders, self) || key.kind == SharedFileKind::kPinnedLog) return true;
     if (key.kind == SharedFileKind::kPinnedState) {
       const auto is_verifying = [&, id = key.GetPinKey()](const WorkerInfo* holder) {
-        return CanTakeHandover(*holder) && holder->shared_files.unverified_steps.contains(id);
+        return CanTakeHandover(*holder) &&
+               holder->shared_files.IsPending(PendingPin::Cause::kUnverified, id);
       };
       return FindMirrorTarget(key, holders, members) == nullptr &&
              std::ranges::none_of(holders, is_verifying);

@@ -69,7 +69,9 @@ void PinnedFiles::AddFiles(const PinSet& pins, SharedFileList& list) {
   if (unlogged_steps.empty()) return;
   for (const CheckpointFile& file : reader_.ListAllCheckpointFiles()) {
     const StepId id = IdentifyStep(history_, file.run_index, file.step);
-    if (unlogged_steps.contains(id)) list.unlogged_steps.emplace(id.run_index, id.step.value());
+    if (unlogged_steps.contains(id)) {
+      list.AddPendingPin(PendingPin::Cause::kUnlogged, {id.run_index, id.step.value()});
+    }
   }
 }
 

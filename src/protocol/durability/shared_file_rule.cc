@@ -57,7 +57,7 @@ AbandonedPinStatus GetAbandonedPinStatus(const Context& context, const WorkerLis
     if (key.kind != SharedFileKind::kPinnedState) continue;
     held_stages[id].insert(key.stage_index);
     std::erase_if(holders, [&](const WorkerInfo* holder) {
-      return holder->shared_files.unverified_steps.contains(id);
+      return holder->shared_files.IsPending(PendingPin::Cause::kUnverified, id);
     });
     if (!IsMirrored(holders, members)) status.unmirrored_steps.emplace(key.step);
   }
@@ -70,7 +70,7 @@ AbandonedPinStatus GetAbandonedPinStatus(const Context& context, const WorkerLis
     const bool is_pending = std::ranges::any_of(working, [&](const WorkerInfo* worker) {
       const SharedFileList& files = worker->shared_files;
       return files.pin_count.value_or(pin_count) != pin_count ||
-             (files.unlogged_steps.contains(id) && logged_steps.contains(id));
+             (files.IsPending(PendingPin::Cause::kUnlogged, id) && logged_steps.contains(id));
     });
     (is_pending ? status.unmirrored_steps : status.lost_steps).insert(pin.step);
   }

@@ -149,7 +149,7 @@ void LinkState::SetOwnCondition(bool ready, const std::string& disk_error) {
       own_record_.is_crash_looping == context_.IsCrashLooping() &&
       own_record_.is_lagging == context_.is_lagging &&
       own_record_.is_reserve == context_.is_reserve &&
-      own_record_.unlisted_steps == context_.unlisted_steps &&
+      std::ranges::equal(context_.unlisted_steps, own_record_.unlisted_steps) &&
       own_record_.is_draining == context_.is_draining &&
       own_record_.evidence_version == context_.evidence_version &&
       own_record_.job_failure == context_.job_failure &&
@@ -172,7 +172,7 @@ void LinkState::SetOwnCondition(bool ready, const std::string& disk_error) {
   own_record_.is_crash_looping = context_.IsCrashLooping();
   own_record_.is_lagging = context_.is_lagging;
   own_record_.is_reserve = context_.is_reserve;
-  own_record_.unlisted_steps = context_.unlisted_steps;
+  own_record_.unlisted_steps.assign(context_.unlisted_steps.begin(), context_.unlisted_steps.end());
   own_record_.is_draining = context_.is_draining;
   own_record_.evidence_version = context_.evidence_version;
   own_record_.job_failure = context_.job_failure;

@@ -51,7 +51,7 @@ using UnauditedSteps = std::map<MachineId, std::map<int, Step>>;
 // WorkerInfo::disk_error of a paused worker whose disk works. No commit waits for such a disk.
 inline constexpr std::string_view kPausedDiskError = "it is paused";
 
-// What every worker knows about each worker.
+// What every worker knows about each worker. Each stores all of them, so the fields avoid padding.
 struct WorkerInfo {
   WorkerName name;
   uint64_t sequence = 0;
@@ -60,31 +60,31 @@ struct WorkerInfo {
   std::string site;
   std::string address;
   bool has_home_stage = true;
+  float relative_speed = 1;  // See Host::GetRelativeSpeed.
   std::vector<Stage> hosted_stages;
   int max_stage_count = 1;  // That its memory and disk can hold.
   bool ready = false;       // It knows what its disk holds, or that the disk has failed.
+  bool has_data = false;    // It could serve stage 0.
   std::string disk_error;
-  bool has_data = false;                        // It could serve stage 0.
   LinkThroughputs link_throughputs;             // Measured as the gateway of these links.
-  float relative_speed = 1;                     // See Host::GetRelativeSpeed.
   std::map<Stage, std::string> boundary_creep;  // See Host::DescribeBoundaryCreep.
   int64_t train_token_count = 0;                // Of its data; 0 without data.
   MachineId machine_id = kUnsharedMachine;
-  bool has_slow_network = false;  // See NetworkProber.
-  bool has_slow_cpu = false;      // See Context::has_slow_cpu.
   std::optional<JobFailure> job_failure;
   std::string data_error;              // See Context::data_error.
-  bool lacks_initial_weights = false;  // See Context::lacks_initial_weights.
   SharedFileList shared_files;         // On its disk.
+  std::vector<Stage> standby_stages;   // See Context::standby_stages.
+  std::vector<StepId> unlisted_steps;  // See Context::unlisted_steps.
+  uint32_t evidence_version = 0;       // See Context::evidence_version.
+  bool has_slow_network = false;       // See NetworkProber.
+  bool has_slow_cpu = false;           // See Context::has_slow_cpu.
+  bool lacks_initial_weights = false;  // See Context::lacks_initial_weights.
   bool is_fetching_log = false;        // See Context::is_fetching_log.
   bool is_crash_looping = false;       // See Context::interrupted_process_count.
   bool is_paused = false;              // See NodeOptions::is_paused.
-  std::vector<Stage> standby_stages;   // See Context::standby_stages.
-  bool is_draining = false;         // See Drainer. Once it is unreachable, it has left the cluster.
-  bool is_lagging = false;          // See Context::is_lagging.
-  bool is_reserve = false;          // See Context::is_reserve.
-  std::set<StepId> unlisted_steps;  // See Context::unlisted_steps.
-  uint32_t evidence_version = 0;    // See Context::evidence_version.
+  bool is_draining = false;  // See Drainer. Once it is unreachable, it has left the cluster.
+  bool is_lagging = false;   // See Context::is_lagging.
+  bool is_reserve = false;   // See Context::is_reserve.
   FARPIPE_MESSAGE(WorkerInfo, is_reserve, is_paused, is_draining, is_lagging, name, sequence,
                   incarnation, stage, site, address, has_home_stage, hosted_stages, max_stage_count,
                   ready, disk_error, has_data, link_throughputs, relative_speed, boundary_creep,

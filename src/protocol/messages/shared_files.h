@@ -2,9 +2,11 @@
 
 // Names what `export` and `fork` need besides the current run's checkpoints and commit log.
 
+#include <algorithm>
 #include <optional>
 #include <set>
 #include <utility>
+#include <vector>
 
 #include "base/digest.h"
 #include "data/input_reference.h"
@@ -36,17 +38,35 @@ struct SharedFileKey {
   PinKey GetPinKey() const { return {run_index, step}; }
 };
 
+// An abandoned pin of which a disk has a checkpoint that does not count as a copy yet.
+struct PendingPin {
+  enum class Cause : uint8_t {
+    kUnlogged,    // The disk lacks its commit, and so lists no key.
+    kUnverified,  // FileReplicator is still reading it.
+  };
+
+  Cause cause = Cause::kUnlogged;
+  PinKey key;
+  FARPIPE_FIELDS(cause, key)
+  bool operator==(const PendingPin&) const = default;
+};
+
 // What one disk holds.
 struct SharedFileList {
   std::set<InputReference> inputs;  // SelectEffectiveReferences of those with an intact object.
   std::set<SharedFileKey> keys;
-  // The abandoned pins of which the disk has a checkpoint but not the commit, and so no key.
-  std::set<PinKey> unlogged_steps;
-  // FileReplicator sets these two.
-  std::set<PinKey> unverified_steps;  // Those of the pinned states that are still being read.
-  std::optional<uint64_t> pin_count;  // In a fork: the version of the pins that `keys` cover.
-  FARPIPE_FIELDS(inputs, keys, unlogged_steps, unverified_steps, pin_count)
+  std::vector<PendingPin> pending_pins;
+  // In a fork: the version of the pins that `keys` cover. FileReplicator sets it.
+  std::optional<uint32_t> pin_count;
+  FARPIPE_FIELDS(inputs, keys, pending_pins, pin_count)
   bool operator==(const SharedFileList&) const = default;
+
+  bool IsPending(PendingPin::Cause cause, PinKey key) const {
+    return std::ranges::find(pending_pins, PendingPin{cause, key}) != pending_pins.end();
+  }
+  void AddPendingPin(PendingPin::Cause cause, PinKey key) {
+    if (!IsPending(cause, key)) pending_pins.push_back({cause, key});
+  }
 };
 
 }  // namespace farpipe

@@ -80,11 +80,14 @@ bool FileReplicator::IsUnverified(const SharedFileKey& key) const {
 void FileReplicator::PublishList() {
   SharedFileList list = disk_list_;
   std::erase_if(list.keys, [&](const SharedFileKey& key) { return retry_times_.contains(key); });
+  const bool has_unverified_key =
+      std::ranges::any_of(list.keys, std::bind_front(&FileReplicator::IsUnverified, this));
+  constexpr auto kUnverified = PendingPin::Cause::kUnverified;
   for (const SharedFileKey& key : list.keys) {
-    if (IsUnverified(key)) list.unverified_steps.insert(key.GetPinKey());
-  }
-  if (list_ && !list.unverified_steps.empty()) {
-    list.unverified_steps.insert(list_->unverified_steps.begin(), list_->unverified_steps.end());
+    if (has_unverified_key &&
+        (IsUnverified(key) || (list_ && list_->IsPending(kUnverified, key.GetPinKey())))) {
+      list.AddPendingPin(kUnverified, key.GetPinKey());
+    }
   }
   if (list_ && list_->pin_count == list.pin_count &&
       !std::ranges::includes(list.keys, list_->keys)) {
@@ -237,7 +240,7 @@ std::vector<FileReplicator::Copy> FileReplicator::ListNeededCopies() const {
     if (own_keys.contains(key)) continue;
     if (key.kind == SharedFileKind::kPinnedLog) {
       // This worker saved the state, and switched to the fork before it logged the commit.
-      if (list_->unlogged_steps.contains(key.GetPinKey())) add_copy(key);
+      if (list_->IsPending(PendingPin::Cause::kUnlogged, key.GetPinKey())) add_copy(key);
     } else if (key.kind == SharedFileKind::kInput) {
       if (std::ranges::count(peer_inputs_, key.digest, &InputReference::digest) > 0) add_copy(key);
     } else if (FindMirrorTarget(key, holders, members) == self) {
