@@ -20,9 +20,12 @@ This file has the design for F410 to F413.
 | Only the client does | A machine without the files could not repeat a fork, which 074dfce0 allowed |
 | **The client, and the workers if it fails or would drop a file** | Chosen. All that can open the data must agree |
 
-**Twins.** With new weights, a missing file of a kept source was dropped silently. A CONFIG without `data.validation` or `data.train_weights` removed them, although every other omitted setting is inherited.
+**Twins.** With new weights, a missing file of a kept source was dropped silently. A rollback that named one data setting reverted the others without asking (F502).
 
-**Cost.** If the client lacks the files, or the fork drops one, the workers of stage 0 read the new files once more. A CONFIG now needs `validation = []` to remove the validation data.
+**Cost.** If the client lacks the files, or the fork drops one, the workers of stage 0 read the new files once more.
+
+**Wrong guesses.** An independent model's test of the first version found two regressions. It let a CONFIG inherit the weights and validation data that it omits, which a start reads as empty (F500).
+It also combined an edited value of CONFIG with the current values of its replaced ones (F501). Both gave a run that no start with that CONFIG accepts. The first is undone, and the second is refused.
 
 **Limit.** A fork records one table. If the workers have the kept files under different paths, their check refuses the fork until their commands name its data.
 

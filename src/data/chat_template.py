@@ -128,6 +128,8 @@ class ChatTemplate:
             if not text.startswith(history):
                 last_answer = history[len(os.path.commonprefix([prompt[:start], history])):]
                 end = self.find_end(text, start, last_answer, render_prefix(index))
+                if end == start:
+                    end = self.find_turn_end(text, start, last_answer, message)
             content = message.get("content")
             lines = content.strip().splitlines() if isinstance(content, str) else []
             if end > start and (not lines or lines[-1].strip() in text[start:end]):
@@ -164,3 +166,11 @@ class ChatTemplate:
         if other_token and (not token_ends or earlier_turns.rstrip().endswith(other_token.group())):
             return other_token.end()
         return end
+
+    def find_turn_end(self, text: str, start: int, last_answer: str, message: Message) -> int:
+        """Returns the end of the next token that ends every turn, or `start` if there is none."""
+        tokens = self.special_token_pattern.findall(last_answer)
+        if not tokens or tokens[-1] not in text[:start] or tokens[-1] in format_json(message):
+            return start
+        position = text.find(tokens[-1], start)
+        return start if position < 0 else position + len(tokens[-1])

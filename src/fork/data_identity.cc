@@ -44,6 +44,9 @@ DataIdentity IdentifyData(Config config, const RunHistory& history,
   return data;
 }
 
+namespace {
+
+// Returns the tables that may name the data of the run at `run_index`, the most specific first.
 std::vector<DataConfig> ListRunTables(const RunHistory& history, int run_index,
                                       const std::filesystem::path& directory) {
   const RunRecord& run = history.at(run_index);
@@ -67,11 +70,26 @@ std::vector<DataConfig> ListRunTables(const RunHistory& history, int run_index,
   return tables;
 }
 
+}  // namespace
+
+DataConfig FindRecordedTable(const RunHistory& history, int run_index,
+                             const std::filesystem::path& directory) {
+  const RunRecord& run = history.at(run_index);
+  for (const DataConfig& table : ListRunTables(history, run_index, directory)) {
+    // A directory that has joined or restored a fork records its command's table for every run.
+    const std::vector<std::string> lines = ListDataSettings({.data = table});
+    const auto is_other_run = [&](const RunRecord& other) {
+      return other.data_overrides == lines && !HasSameData(run, other);
+    };
+    if (lines == run.data_overrides || std::ranges::none_of(history, is_other_run)) return table;
+  }
+  return {};
+}
+
 RunData FindRunData(const RunHistory& history, int run_index,
                     const std::filesystem::path& directory, const DataConfig& command_data) {
   const RunRecord& run = history.at(run_index);
   std::vector<DataConfig> tables = ListRunTables(history, run_index, directory);
-  RunData recorded{tables.empty() ? DataConfig() : tables.front()};
   tables.push_back(command_data);
   for (DataConfig& table : tables) {
     table.cache_mib = command_data.cache_mib;
@@ -83,7 +101,7 @@ RunData FindRunData(const RunHistory& history, int run_index,
       continue;  // The files may have moved, or be on other machines.
     }
   }
-  return recorded;
+  return {FindRecordedTable(history, run_index, directory)};
 }
 
 bool HasOtherValidationData(const RunRecord& run, const DataIdentity& data) {

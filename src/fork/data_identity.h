@@ -38,18 +38,18 @@ Config CreateDataConfig(Config config, const RunRecord& run);
 DataIdentity IdentifyData(Config config, const RunHistory& history,
                           const std::filesystem::path& record_directory);
 
-// Returns the [data] tables that `history` and `directory` record for the data of the run at
-// `run_index`, the most specific first. Opens no token file. `directory` may be empty.
-std::vector<DataConfig> ListRunTables(const RunHistory& history, int run_index,
-                                      const std::filesystem::path& directory);
+// Returns the [data] table that `history` or `directory` records for the run at `run_index`, or an
+// empty one. Opens no token file. `directory` may be empty.
+DataConfig FindRecordedTable(const RunHistory& history, int run_index,
+                             const std::filesystem::path& directory);
 
 struct RunData {
   DataConfig table;          // Empty if none is recorded.
   bool is_verified = false;  // It opens the run's data on the machine that found it.
 };
 
-// Returns the first of ListRunTables and `command_data` that opens the data of the run at
-// `run_index`, or else the first of ListRunTables.
+// Returns a recorded table, or `command_data`, that opens the data of the run at
+// `run_index`, or else FindRecordedTable.
 RunData FindRunData(const RunHistory& history, int run_index,
                     const std::filesystem::path& directory, const DataConfig& command_data);
 

@@ -48,7 +48,9 @@ struct ForkChanges {
   std::set<std::string> overridden_settings;  // The names that --set gives.
   bool adds_chat_template = false;  // The data has the base run's tokens, and a template too.
   std::vector<std::string> notes;   // About the values of CONFIG that are left out.
-  std::string data_description;     // The current run's data and the fork's, if they differ.
+  // The lines of the base run that the fork keeps, each with the different one of the current run.
+  std::map<std::string, std::string> reverted_data_settings;
+  std::string data_description;  // The current run's data and the fork's, if they differ.
 };
 
 // Returns the note about the "table.key = value" `line` of CONFIG that a fork leaves out.

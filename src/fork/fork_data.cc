@@ -183,15 +183,17 @@ class DataSelector {
     }
   }
 
-  // Returns the settings of [data] that the fork takes from CONFIG.
+  // Returns the settings of [data] that the fork takes from CONFIG, and sets `valued_settings_`.
   std::set<std::string> SelectFileSettings(bool has_overrides) {
-    std::set<std::string> names;
-    std::ranges::copy_if(request_.file_config.given_settings, std::inserter(names, names.end()),
-                         IsDataSetting);
-    if (names.empty()) return names;
-    const size_t given_count = names.size();
-    RemoveReplacedSettings(names);
-    if (names.empty() || (!has_overrides && names.size() == given_count)) return names;
+    std::set<std::string> given_names;
+    std::ranges::copy_if(request_.file_config.given_settings,
+                         std::inserter(given_names, given_names.end()), IsDataSetting);
+    // As for a start, a table with data.train has no weights or validation data unless it says so.
+    if (!file_data_.train.empty()) given_names.insert({kWeightsName, kValidationName});
+    std::set<std::string> names = given_names;
+    if (!names.empty()) RemoveReplacedSettings(names);
+    valued_settings_ = names;
+    if (names.empty() || (!has_overrides && names == given_names)) return names;
     // Beside --set or a replaced value, CONFIG names only what was edited in it.
     for (const DataConfig& table :
          {FindTable(changes_.base_index), GetRunTable(changes_.base_index)}) {
@@ -200,7 +202,40 @@ class DataSelector {
       if (table.train_weights == file_data_.train_weights) names.erase(kWeightsName);
       if (table.validation == file_data_.validation) names.erase(kValidationName);
     }
+    std::erase_if(names, [&](const std::string& name) { return IsOverridden(name); });
+    if (!names.empty()) CheckNoValueIsReplaced(given_names, *names.begin());
     return names;
+  }
+
+  // The edit may or may not be meant to return to that value. Without the value, no start would
+  // accept CONFIG.
+  void CheckNoValueIsReplaced(const std::set<std::string>& given_names,
+                              const std::string& edited_name) const {
+    std::vector<std::string> lines = ListDataSettings(request_.file_config);
+    std::erase_if(lines, [&](const std::string& line) {
+      const std::string name = GetSettingName(line);
+      return !given_names.contains(name) || valued_settings_.contains(name) || IsOverridden(name);
+    });
+    if (lines.empty()) return;
+    throw Error(
+        "CONFIG changes {}, but also has {}, which an earlier fork has replaced. Put the run's "
+        "current value into CONFIG, or return to that one with --set",
+        edited_name, fmt::join(lines, " and "));
+  }
+
+  // A rollback needs a value for each setting that the abandoned forks have changed.
+  void ListRevertedSettings() {
+    if (HasSameData(base_, current_)) return;
+    const auto base_lines = ListDataSettings({.data = GetRunTable(changes_.base_index)});
+    const auto current_lines =
+        ListDataSettings({.data = GetRunTable(GetCurrentRunIndex(history_))});
+    for (size_t index = 0; index < base_lines.size(); ++index) {
+      const std::string name = GetSettingName(base_lines[index]);
+      if (base_lines[index] != current_lines[index] && !IsOverridden(name) &&
+          !valued_settings_.contains(name)) {
+        changes_.reverted_data_settings.emplace(base_lines[index], current_lines[index]);
+      }
+    }
   }
 
   // Returns the fork's [data] table, or an empty one if the arguments name none of its settings.
@@ -216,8 +251,9 @@ class DataSelector {
     const auto is_kept = [&](const char* name) {
       return !IsOverridden(name) && !file_settings.contains(name);
     };
-    kept_ = {is_kept(kTrainName), is_kept(kWeightsName), is_kept(kValidationName)};
     const DataConfig& base_data = FindTable(changes_.base_index);
+    kept_ = {is_kept(kTrainName), is_kept(kWeightsName), is_kept(kValidationName),
+             base_data.train_weights};
     Config config{.data = file_data_.train.empty() ? base_data : file_data_};
     DataConfig& data = config.data;
     data.train = (kept_.keeps_train ? base_data : file_data_).train;
@@ -227,12 +263,6 @@ class DataSelector {
     if (data.train.empty()) {
       if (!kept_.keeps_train) throw Error("data.train must name at least one shard");
       throw Error("the run's data.train is not recorded; pass CONFIG, or add --set data.train");
-    }
-    // The run's weights cannot be meant for another number of patterns in a CONFIG without any.
-    if (kept_.keeps_weights && !data.train_weights.empty() && !IsOverridden(kTrainName) &&
-        file_data_.train_weights.empty() && data.train_weights.size() != data.train.size()) {
-      data.train_weights.clear();
-      kept_.keeps_weights = false;
     }
     return data;
   }
@@ -316,6 +346,7 @@ class DataSelector {
 
   void SelectChangedData() {
     changes_.data = IdentifyForkData();
+    ListRevertedSettings();
     if (!base_.mixture.empty() && !IsOverridden(kValidationName) &&
         HasOtherValidationData(base_, changes_.data)) {
       changes_.notes.emplace_back(
@@ -355,6 +386,7 @@ class DataSelector {
   std::optional<DataRecord> record_;
   std::map<int, DataConfig> tables_;  // The results of FindTargetData, by run index.
   KeptSettings kept_;
+  std::set<std::string> valued_settings_;  // CONFIG has a value for them that is not replaced.
 };
 
 }  // namespace

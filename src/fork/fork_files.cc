@@ -60,8 +60,8 @@ std::vector<TokenFileList> CollectFileLists(const RunHistory& history, int base_
 }
 
 // New weights may join or divide the sources, and a weight of 0 leaves a pattern's files out.
-bool HasBaseTrainingFiles(const DataConfig& table, const RunHistory& history,
-                          const DataIdentity& data) {
+bool HasBaseTrainingFiles(const DataConfig& table, const std::vector<double>& base_weights,
+                          const RunHistory& history, const DataIdentity& data) {
   const std::span<const SourceFiles> base_sources = data.base_file_list.sources;
   if (base_sources.empty()) {
     return std::ranges::all_of(data.mixture, [&](const MixtureSource& source) {
@@ -81,7 +81,11 @@ bool HasBaseTrainingFiles(const DataConfig& table, const RunHistory& history,
       return false;
     }
   }
-  return omitted_count <= std::ranges::count(table.train_weights, 0.0);
+  for (size_t index = 0; index < std::min(base_weights.size(), table.train_weights.size());
+       ++index) {
+    if (base_weights[index] > 0 && table.train_weights[index] == 0) --omitted_count;
+  }
+  return omitted_count <= 0;
 }
 
 void CheckKeptFiles(const DataConfig& table, const RunHistory& history, const RunRecord& base,
@@ -94,7 +98,7 @@ void CheckKeptFiles(const DataConfig& table, const RunHistory& history, const Ru
              !(kept.keeps_weights
                    ? std::ranges::equal(data.mixture, base.mixture, {}, &MixtureSource::digest,
                                         &MixtureSource::digest)
-                   : HasBaseTrainingFiles(table, history, data))) {
+                   : HasBaseTrainingFiles(table, kept.base_weights, history, data))) {
     name = "data.train";
   }
   if (name == nullptr) return;

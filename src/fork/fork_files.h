@@ -13,7 +13,8 @@ struct KeptSettings {
   bool keeps_train = false;
   bool keeps_weights = false;
   bool keeps_validation = false;
-  FARPIPE_FIELDS(keeps_train, keeps_weights, keeps_validation)
+  std::vector<double> base_weights;  // The base run's data.train_weights.
+  FARPIPE_FIELDS(keeps_train, keeps_weights, keeps_validation, base_weights)
 };
 
 // Where a machine finds the files of earlier runs.

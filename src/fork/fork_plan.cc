@@ -144,6 +144,11 @@ void ForkPlan::CheckAbandonedChanges(const RunRecord& fork) const {
     changes.push_back(fmt::format("{} (now {})", line, current_line.substr(name.size() + 3)));
     overrides.push_back(line);
   }
+  for (const auto& [line, current_line] : changes_.reverted_data_settings) {
+    changes.push_back(
+        fmt::format("{} (now {})", line, current_line.substr(GetSettingName(line).size() + 3)));
+    overrides.push_back(line);
+  }
   ForkTarget arguments = request_.target;
   if (changes_.config.data.train.empty() && !request_.takes_parent_data &&
       !HasSameData(base, current)) {

@@ -1,5 +1,6 @@
 #include "worker/fork_check.h"
 
+#include "archive/directory_owner.h"
 #include "data/outage_scope.h"
 #include "data/remote_buckets.h"
 #include "data/tokenizer_record.h"
@@ -46,6 +47,11 @@ ForkCheck CheckFork(WorkerOptions options, const RunHistory& history) {
   const bool had_space = CatchError([&] { DiskCheck(options).CheckCapacity(); }).empty();
   check.error = CatchError([&] {
     ValidateHistory(history);
+    // A worker that has joined this one since the copy would upload the fork.
+    if (const std::string& archive = options.config.runtime.archive;
+        !archive.empty() && IsCopiedDirectory(options.state_directory)) {
+      CheckDirectoriesOwnArchive({options.state_directory}, archive);
+    }
     options.config = FollowHistory(options.config, history);
     // `launch` gives its workers every setting, so this one is not the user's choice.
     if (options.IsLaunched()) {
@@ -85,13 +91,9 @@ ForkDataReply AnswerForkDataQuery(const WorkerOptions& options, const ForkDataQu
     }
     AddRecordedMixtures(directory, history);
     if (query.fork_settings.empty()) {
-      RunData data;
-      if (options.stage <= 0) {
-        data = FindRunData(history, query.run_index, directory, options.config.data);
-      } else if (const auto tables = ListRunTables(history, query.run_index, directory);
-                 !tables.empty()) {
-        data.table = tables.front();
-      }
+      const RunData data =
+          options.stage > 0 ? RunData{FindRecordedTable(history, query.run_index, directory)}
+                            : FindRunData(history, query.run_index, directory, options.config.data);
       if (!data.table.train.empty()) reply.table = ListDataSettings({.data = data.table});
       reply.is_verified = data.is_verified;
     } else if (options.stage <= 0) {

@@ -6,7 +6,8 @@ import pytest
 from archive_helpers import ArchivedCluster, list_archived_steps, list_keys
 from fork_helpers import (ALL_SNAPSHOTS, fork_directory, format_overrides, read_commits, run_fork,
                           train, train_commits)
-from launched_run import check_success, create_workers, read_tree, run_farpipe
+from known_bugs import expect_failure
+from launched_run import ENDLESS_RUN, check_success, create_workers, read_tree, run_farpipe
 from released_run_directories import StoredRun
 from run_layout import read_history
 
@@ -114,3 +115,37 @@ def test_a_branch_does_not_follow_a_source_that_once_made_the_same_fork(run, arc
                               run.output_directory, *format_overrides({"training.seed": 2})))
     run.launch()
     assert read_commits(run.output_directory) == expected
+
+
+def start_archived_worker(run, location):
+    cluster = ArchivedCluster(run, location, {"a": (0, "east"), "b": (0, "east")},
+                              {**ENDLESS_RUN, **ALL_SNAPSHOTS, "model.layers_per_stage": [1]})
+    cluster.start("a", 0)
+    cluster.wait_for_archive("a", 10)
+    return cluster
+
+
+def test_a_running_copy_is_not_forked(run, archive):
+    cluster = start_archived_worker(run, archive)
+    cluster.stop_workers("a")
+    run.output_directory = shutil.copytree(run.output_directory, run.directory / "copy")
+    cluster.start("a", 0)
+    cluster.wait_for_step("a", len(cluster.read_commits("a")) + 10)
+    result = cluster.query("fork", "a", "--fork-at", 5, *format_overrides(LOWER_RATE))
+    assert result.returncode == 1 and "is a copy" in result.stderr, result
+
+
+def test_replacements_during_an_outage_archive_the_fork(run):
+    volume = run.directory / "volume"
+    volume.mkdir()
+    cluster = start_archived_worker(run, volume / "archive")
+    unmounted_volume = volume.rename(run.directory / "unmounted")
+    step = cluster.fork("a", LOWER_RATE)
+    cluster.start("b", 0)
+    cluster.wait_for_step("b", step + 5, run_count=2)
+    cluster.kill("a")
+    unmounted_volume.rename(volume)
+    status = cluster.wait_for_status("b", lambda status: status["archive"]["has_record"]
+                                     or "a copy" in status["archive"]["error"], "b has listed it")
+    with expect_failure("R507"):
+        assert status["archive"]["has_record"], status["archive"]["error"]

@@ -10,7 +10,8 @@ import re
 import shutil
 
 import pytest
-from fork_helpers import ALL_SNAPSHOTS, format_overrides, read_commits, run_fork
+from fork_helpers import (ALL_SNAPSHOTS, format_overrides, read_commits, run_fork, run_printed_fork,
+                          train)
 from launched_run import (ENDLESS_RUN, FIXED_STAGES, check_success, generate_tokens, wait_until,
                           write_shard)
 from run_layout import list_run_directories
@@ -78,7 +79,7 @@ def cluster(run, monkeypatch):
 
 def parse_fork_data(result):
     """Returns the weight or None, the source's name and the file count of each printed line."""
-    lines = re.findall(r"  (?:weight (\S+)|validation): \S+/(\w+)_\*\.bin \((\d+) files?\)",
+    lines = re.findall(r"  (?:weight (\S+)|validation): .*/(\w+)_\*\.bin \((\d+) files?\)",
                        check_success(result).stdout.partition("Data of the fork:\n")[2])
     return [(float(weight) if weight else None, name, int(count)) for weight, name, count in lines]
 
@@ -169,10 +170,36 @@ def test_config_does_not_restore_replaced_values_beside_an_edited_one(cluster):
                                           "data.train_weights": [1, 9]}))
     cluster.add_file("code")
     cluster.add_file("heldout")
-    cluster.edit_config({"data.validation": [get_pattern("heldout")]})
+    validation = {"data.validation": [get_pattern("heldout")]}
+    cluster.edit_config(validation)
+    result = run_fork(directory, arguments=[cluster.run.config_path])
+    assert result.returncode == 1 and "CONFIG changes data.validation" in result.stderr, result
+    assert re.findall(r"(\S+) = \[", result.stderr) == ["data.train", "data.train_weights"]
+    cluster.edit_config({**validation, **select_sources("web", "books"),
+                         "data.train_weights": [1, 9]})
     result = run_fork(directory, arguments=[cluster.run.config_path])
     assert parse_fork_data(result) == [(0.1, "web", 1), (0.9, "books", 1), (None, "heldout", 1)]
-    assert re.findall(r"CONFIG has (\S+)", result.stderr) == ["data.train", "data.train_weights"]
+    cluster.train_until(10, run_count=3)
+
+
+def test_config_without_weights_or_validation_removes_them_as_in_a_start(cluster):
+    directory = cluster.train_until(5)
+    del cluster.settings["data.train_weights"], cluster.settings["data.validation"]
+    cluster.edit_config({"data.validation": []})
+    path = cluster.run.config_path
+    path.write_text(path.read_text().replace("data.validation = []\n", ""))
+    assert parse_fork_data(run_fork(directory, 5, arguments=[path])) == [(1, "code", 2)]
+    cluster.train_until(10, run_count=2)
+
+
+def test_a_rollback_needs_a_value_for_each_changed_data_setting(cluster):
+    directory = cluster.train_until(10)
+    check_success(run_fork(directory, 10, {"data.train_weights": [1, 9]}))
+    cluster.add_file("books")
+    result = run_fork(directory, 5, select_sources("web", "books"))
+    assert result.returncode == 1 and "data.train_weights" in result.stderr, result
+    assert parse_fork_data(run_printed_fork(result.stderr)) == [
+        (0.9, "web", 1), (0.1, "books", 1), (None, "val", 1)]
 
 
 def test_new_weights_do_not_drop_a_missing_file(cluster):
@@ -222,3 +249,30 @@ def test_a_rollback_by_address_records_the_paths_of_its_data(cluster, restarts_f
     cluster.stop_workers("a")
     cluster.start_workers(STAGES)
     cluster.wait_for_step("b", len(cluster.read_commits("b")) + 10, run_count=3)
+
+
+def test_a_weight_of_zero_does_not_hide_a_changed_source(cluster):
+    cluster.add_file("books")
+    cluster.edit_config({**select_sources("web", "code", "books"), "data.train_weights": [1, 1, 0]})
+    directory = cluster.train_until(5)
+    write_shard(cluster.list_files("code")[0], generate_tokens(3000, seed=7))
+    result = run_fork(directory, 5, {"data.train_weights": [1, 2, 0]})
+    assert result.returncode == 1 and "data.train no longer matches" in result.stderr, result
+    assert parse_fork_data(run_fork(directory, 5, {"data.train_weights": [1, 0, 1]})) == [
+        (0.5, "web", 1), (0.5, "books", 1), (None, "val", 1)]
+
+
+def test_a_restored_run_does_not_roll_back_to_the_paths_of_its_command(cluster):
+    run = cluster.run
+    settings = {"training.steps": 20, "checkpoint.archive": "archive"}
+    cluster.edit_config(settings)
+    check_success(train(run))
+    cluster.add_file("books")
+    cluster.edit_config({**settings, **select_sources("books", "code")})
+    check_success(run_fork(run.directory / "train", 15, arguments=[run.config_path]))
+    check_success(train(run))
+    check_success(train(run, "restored"))
+    result = run_fork(run.directory / "restored", 15, arguments=["--parent-data"])
+    assert result.returncode == 1 and "are not recorded" in result.stderr, result
+    check_success(run_fork(run.directory / "restored", 15, select_sources("web", "code")))
+    check_success(train(run, "restored"))

@@ -142,6 +142,9 @@ REWRITING_TEMPLATES = {
         "{{ m.content + '\\n\\n' }}{% else %}BEGIN" + ANSWER + "{{ '.\\n\\n' }}"
         "{% if loop.last and not add_generation_prompt %}{{ eos_token }}{% endif %}END{% endif %}"
         "{% endfor %}{% if add_generation_prompt %}{{ '### assistant:\\n' }}{% endif %}"),
+    "shortened_reasoning": TEMPLATES["reasoning"].replace(
+        "{% if loop.last %}<think></think>{% endif %}",
+        "<think>{% if loop.last %}Hm.{% endif %}</think>"),
     "other_end_token": TEMPLATES["reasoning"].replace(
         "{{ m.content + '<|im_end|>' }}END",
         ANSWER + "{{ '<|return|>' if loop.last else '<|im_end|>' }}END"),
