@@ -274,5 +274,7 @@ def test_a_restored_run_does_not_roll_back_to_the_paths_of_its_command(cluster):
     check_success(train(run, "restored"))
     result = run_fork(run.directory / "restored", 15, arguments=["--parent-data"])
     assert result.returncode == 1 and "are not recorded" in result.stderr, result
-    check_success(run_fork(run.directory / "restored", 15, select_sources("web", "code")))
+    check_success(run_fork(run.directory / "restored", 15, {
+        **select_sources("web", "code"), "data.train_weights": [9, 1],
+        "data.validation": [get_pattern("val")]}))
     check_success(train(run, "restored"))
