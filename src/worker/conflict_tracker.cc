@@ -26,9 +26,10 @@ std::string DescribeSide(const Hello& hello) {
       Duration(state.run_age_us) / std::chrono::seconds(1));
 }
 
-// The step proves nothing, because a second run may overtake a stored one that was stopped.
-auto RankHistory(const Hello& hello) {
-  return std::tuple(hello.join_state.run_age_us, hello.join_state.committed_step, hello.name);
+// The step proves nothing, because a second run may overtake a stored one that was stopped. A
+// stored run's age comes from the wall clock, which may be behind, so it never counts as the later.
+bool WasStartedLater(const Hello& hello, const Hello& other) {
+  return hello.join_state.is_new_run && hello.join_state.run_age_us < other.join_state.run_age_us;
 }
 
 ConflictingRun DescribeConflict(const Hello& own, const Hello& peer) {
@@ -41,9 +42,17 @@ ConflictingRun DescribeConflict(const Hello& own, const Hello& peer) {
         "Each side has commits that the other lacks, so keep both sides' state directories. Choose "
         "one fork, stop the other's workers, and start them with a new --state-dir."};
   }
-  const auto [newer, older] = std::minmax({&own, &peer}, [](auto* left, auto* right) {
-    return RankHistory(*left) < RankHistory(*right);
-  });
+  if (!WasStartedLater(own, peer) && !WasStartedLater(peer, own)) {
+    return {run_id,
+            fmt::format("two runs have one secret, and it is unknown which was started first: {}, "
+                        "and {}",
+                        DescribeSide(own), DescribeSide(peer)),
+            "Keep both sides' state directories, and compare their settings and forks in `status`; "
+            "an age may stem from a wrong clock. Then stop the workers of the run that you do not "
+            "need, and start them with a new --state-dir and --resume-only, or another secret."};
+  }
+  const auto [newer, older] =
+      WasStartedLater(own, peer) ? std::pair(&own, &peer) : std::pair(&peer, &own);
   return {
       run_id,
       fmt::format("two runs have one secret: {} has the history, and {} was started later",
