@@ -109,6 +109,21 @@ void ForkPlan::WriteChatTemplate(const std::filesystem::path& directory,
     UpdateTokenizerRecord(directory, GetLineage(history), &tokenizer());
 }
 
+// A release may derive other values from a change than an earlier one, such as AdamW's precision,
+// and then another ID.
+bool ForkPlan::IsSameFork(const RunRecord& fork, const RunRecord& run) const {
+  if (run.run_id == fork.run_id) return true;
+  const RunRecord& parent = history_.at(fork.parent_index);
+  if (!run.is_legacy_fork || run.fork_step != fork.fork_step || !HasSameData(run, fork) ||
+      history_.at(run.parent_index).run_id != parent.run_id) {
+    return false;
+  }
+  return std::ranges::all_of(ListDifferentSettings(fork, run), [&](const std::string& line) {
+    const std::string name = GetSettingName(line);
+    return !changes_.config.given_settings.contains(name) && line != FormatRunSetting(parent, name);
+  });
+}
+
 bool ForkPlan::IsRepeated(const RunRecord& fork, Step last_step) const {
   const RunRecord& current = history_.back();
   // Without a commit of its own, there is nothing that --force could roll back.
@@ -119,12 +134,14 @@ bool ForkPlan::IsRepeated(const RunRecord& fork, Step last_step) const {
            ListDifferentSettings(fork, current).empty() &&
            !ParseDefinition(current.definition).HasRetiredInt8();
   }
-  if (std::ranges::count(history_, fork.run_id, &RunRecord::run_id) == 0) return false;
+  const auto run = std::find_if(history_.rbegin(), history_.rend(),
+                                [&](const RunRecord& other) { return IsSameFork(fork, other); });
+  if (run == history_.rend()) return false;
   throw Error(
       "this fork at step {} has taken effect before, as run {}{}, so nothing was changed. To roll "
       "back from step {} and compute its steps again, add --force",
-      fork.fork_step, fork.run_id.ToHex(),
-      fork.run_id == current.run_id ? ", which is the current run" : "", last_step);
+      fork.fork_step, run->run_id.ToHex(),
+      run->run_id == current.run_id ? ", which is the current run" : "", last_step);
 }
 
 // Neither default is safe: an abandoned change may have caused the rollback, or may still be

@@ -67,6 +67,8 @@ class ForkPlan {
 
  private:
   bool IsRepeated(const RunRecord& fork, Step last_step) const;
+  // Whether the command of `fork` made `run`, in this release or an earlier one.
+  bool IsSameFork(const RunRecord& fork, const RunRecord& run) const;
   void CheckAbandonedChanges(const RunRecord& fork) const;
 
   const ForkRequest& request_;
