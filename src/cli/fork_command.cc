@@ -59,8 +59,8 @@ ForkResult ForkWorkers(const TargetOptions& target, const ForkRequest& request) 
   return ForkCluster(locator, request);
 }
 
-ForkResult ForkOutputDirectory(const TargetOptions& target, const ForkRequest& request) {
-  const bool has_workers = fs::exists(request.record_directory / kWorkersDirectoryName);
+ForkResult ForkOutputDirectory(const TargetOptions& target, const ForkRequest& request,
+                               bool has_workers) {
   const auto deadline = std::chrono::steady_clock::now() + kLockTimeout;
   for (;; std::this_thread::sleep_for(kLockPollInterval)) {
     const bool is_last_attempt = std::chrono::steady_clock::now() > deadline;
@@ -99,11 +99,20 @@ ForkResult ForkRun(const ForkOptions& options, const ForkRequest& request) {
     return CopyFork(request, options.output_directory);
   }
   if (directory.empty()) return ForkWorkers(target, request);
-  if (IsOutputDirectory(directory)) return ForkOutputDirectory(target, request);
-  const fs::path parent = fs::canonical(directory).parent_path();
-  if (fs::canonical(directory).filename() == kTrainerStateDirectoryName &&
-      fs::exists(parent / kResolvedConfigName)) {
-    throw Error("{} is part of an output directory; fork {}", target.target, parent.string());
+  const DirectoryKind kind = ClassifyDirectory(directory);
+  if (kind == DirectoryKind::kTrainOutput || kind == DirectoryKind::kLaunchOutput) {
+    return ForkOutputDirectory(target, request, kind == DirectoryKind::kLaunchOutput);
+  }
+  if (const std::optional<fs::path> output_directory = FindTrainOutput(directory)) {
+    throw Error("{} is part of an output directory; fork {}", target.target,
+                output_directory->string());
+  }
+  if (const fs::path state = directory / kTrainerStateDirectoryName;
+      kind == DirectoryKind::kOther && ClassifyDirectory(state) == DirectoryKind::kWorkerState) {
+    throw Error(
+        "{} is not an output directory, because {} is the state directory of a worker; name that "
+        "while its cluster is running or paused",
+        target.target, state.string());
   }
   return ForkWorkers(target, request);
 }

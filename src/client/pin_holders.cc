@@ -35,15 +35,8 @@ std::string JoinAddresses(const std::vector<std::string>& addresses) {
   return fmt::format("{}", fmt::join(addresses, ","));
 }
 
-// `train` writes no address file, but a copy of a worker's directory may lack it too. Only a worker
-// saves content in the metadata.
-bool IsTrainDirectory(const fs::path& directory) try {
-  return !exists(directory / kAddressFileName) && StoreReader(GetPosixFileSystem(), directory)
-                                                      .ReadMetadata()
-                                                      .value_or(StoreMetadata())
-                                                      .content.empty();
-} catch (const DamageError&) {
-  return directory.filename() == kTrainerStateDirectoryName;
+bool IsTrainDirectory(const fs::path& directory) {
+  return ClassifyDirectory(directory) == DirectoryKind::kTrainerState;
 }
 
 // No worker reads a pin in the directory of a single run.

@@ -26,8 +26,7 @@ std::string ReadSecret(const std::string& target, const fs::path& secret_file) {
   if (!is_directory && target.find(':') == std::string::npos) {
     throw Error("'{}' is neither a directory nor an address of the form HOST:PORT", target);
   }
-  if (is_directory && fs::exists(fs::path(target) / kRunName) &&
-      fs::is_directory(fs::path(target) / kTrainerStateDirectoryName)) {
+  if (is_directory && ClassifyDirectory(target) == DirectoryKind::kTrainOutput) {
     throw Error(
         "{} is the output directory of `train`, which has no workers; its progress is in {}",
         target, kCommitsName);

@@ -7,12 +7,11 @@
 #include <vector>
 
 #include "client/worker_client.h"
+#include "store/state_directories.h"
 
 namespace farpipe {
 
-// The file of a state directory that holds the address at which its worker can be reached locally.
-inline constexpr const char* kAddressFileName = "address";
-// The one that holds the path of its worker's --secret-file.
+// The file of a state directory that holds the path of its worker's --secret-file.
 inline constexpr const char* kSecretPathFileName = "secret_path";
 
 // Unlike std::filesystem::is_directory, it accepts an address list of any length.

@@ -62,13 +62,6 @@ void CheckForkData(const RunHistory& history, const fs::path& directory) {
   OpenRunInputs(FollowHistory(config, history), directory);
 }
 
-bool IsOutputDirectory(const fs::path& directory) {
-  // Workers that were started by hand may have their directories in a `workers` too.
-  return fs::is_directory(directory / kTrainerStateDirectoryName) ||
-         (fs::is_directory(directory / kWorkersDirectoryName) &&
-          (fs::exists(directory / kSecretName) || fs::exists(directory / kResolvedConfigName)));
-}
-
 ForkResult ForkDirectory(const ForkRequest& request) {
   FileSystem& file_system = GetPosixFileSystem();
   const fs::path& output_directory = request.record_directory;

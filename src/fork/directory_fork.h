@@ -8,8 +8,6 @@
 
 namespace farpipe {
 
-bool IsOutputDirectory(const std::filesystem::path& directory);
-
 struct DirectoryCommit {
   RunHistory history;
   RunCommit commit;

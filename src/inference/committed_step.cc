@@ -36,9 +36,7 @@ void PrintWarning(const CheckpointSource& source, const Error& error) {
 std::filesystem::path FindInputOwner(const std::filesystem::path& directory) {
   const std::filesystem::path owner =
       weakly_canonical(FindOwnerDirectory(directory).value_or(directory));
-  const bool is_trainer_state = owner.filename() == kTrainerStateDirectoryName &&
-                                exists(owner.parent_path() / kResolvedConfigName);
-  return is_trainer_state ? owner.parent_path() : owner;
+  return FindTrainOutput(owner).value_or(owner);
 }
 
 // What the sources hold together.

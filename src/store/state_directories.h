@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <optional>
 #include <vector>
 
 #include "store/file_system.h"
@@ -19,6 +20,23 @@ inline constexpr const char* kSummaryName = "summary.json";
 inline constexpr const char* kTensorBoardDirectoryName = "tensorboard";
 // Every setting of the last invocation, in the format of ReadConfig.
 inline constexpr const char* kResolvedConfigName = "resolved_config.toml";
+
+// The file of a state directory that holds the address at which its worker can be reached locally.
+inline constexpr const char* kAddressFileName = "address";
+
+enum class DirectoryKind : uint8_t {
+  kOther,  // Also the parent of state directories of workers that were started by hand.
+  kTrainOutput,
+  kLaunchOutput,
+  kTrainerState,  // Also a side branch that no worker has opened yet.
+  kWorkerState,
+};
+
+// Decides by the content, because a worker's --state-dir may have any name.
+DirectoryKind ClassifyDirectory(const std::filesystem::path& directory);
+
+// Returns the output directory of `train` whose state directory is `directory`, if there is one.
+std::optional<std::filesystem::path> FindTrainOutput(const std::filesystem::path& directory);
 
 inline bool IsTensorBoardFileName(const std::string& name) {
   return name.starts_with("events.out.tfevents.") && !name.ends_with(".tmp");

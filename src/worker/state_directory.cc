@@ -21,8 +21,8 @@ constexpr int64_t kMaxRetainedCount = 1500;
 
 // A worker replaces the reports in its state directory, which would be those of the other command.
 void CheckIsNotOutputDirectory(const fs::path& directory) {
-  const std::vector<fs::path> paths = ListStateDirectories(GetPosixFileSystem(), directory);
-  if (fs::exists(directory / kRunName) && !paths.empty() && paths.front() != directory) {
+  const DirectoryKind kind = ClassifyDirectory(directory);
+  if (kind == DirectoryKind::kTrainOutput || kind == DirectoryKind::kLaunchOutput) {
     throw Error("--state-dir ({}) is the output directory of `train` or `launch`; choose another",
                 directory.string());
   }
