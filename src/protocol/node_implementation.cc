@@ -170,12 +170,32 @@ void Node::Implementation::DispatchFrames() {
   for (const auto& [peer, frame] : std::exchange(frames, {})) {
     try {
       for (Packet& packet : overlay.OnFrame(peer, frame)) {
-        DispatchPacket(std::move(packet), frame.payload);
+        if (HoldsAnyOf<Subscription>(packet.message) &&
+            (MustSaveMembers() || !deferred_subscriptions.empty())) {
+          deferred_subscriptions.push_back(std::move(packet));
+        } else {
+          DispatchPacket(std::move(packet), frame.payload);
+        }
       }
     } catch (const Error& error) {
       context.RecordWarning(fmt::format("closing the session with {}: {}", peer, error.what()));
       context.host.Disconnect(peer);
     }
+  }
+}
+
+// Before the first update there is nothing to continue, so a cluster's start needs no such writes.
+bool Node::Implementation::MustSaveMembers() const {
+  const auto has_update = [](const auto& entry) {
+    return entry.second.highest_held_step() > Step(0);
+  };
+  return metadata.HasUnsavedMember() &&
+         (ledger.GetAgreedStep() > Step(0) || std::ranges::any_of(replicas.replicas(), has_update));
+}
+
+void Node::Implementation::DispatchDeferredSubscriptions() {
+  for (Packet& packet : std::exchange(deferred_subscriptions, {})) {
+    DispatchPacket(std::move(packet), {});
   }
 }
 
@@ -203,7 +223,10 @@ void Node::Implementation::Reconcile() {
       context.now + std::max(kTickInterval, ComputeBatchingDelay(context, membership));
   const std::pair previous_stages(context.hosted_stages, context.standby_stages);
   withdrawal.UpdateWithdrawal(ledger.GetAgreedStep());
-  if (disk.IsReady() && replicas.UpdateReplicas()) {
+  // Known members need no write, so this may end the wait at once.
+  if (MustSaveMembers()) metadata.SaveChanges(/*is_urgent=*/true);
+  if (!MustSaveMembers()) DispatchDeferredSubscriptions();
+  if (disk.IsReady() && !MustSaveMembers() && replicas.UpdateReplicas()) {
     // The worker that answers `stop` names the last commit, and may exit before this one. After a
     // failure, the peers that have exited no longer contradict a faulty worker.
     if (termination.IsShuttingDown()) ledger.WithdrawProposal();

@@ -32,6 +32,10 @@ struct Node::Implementation {
   void DispatchPacket(Packet packet, const SharedBytes& payload);
   void DispatchFrames();
   void DispatchLoopbackPackets();
+  // The node then neither serves nor reports anything. After a crash, it would not know the member
+  // that may have continued the run from its states.
+  bool MustSaveMembers() const;
+  void DispatchDeferredSubscriptions();
   void MergeOwnExclusions();
   void ApplyExclusions();
   void MarkAllChanged();
@@ -75,6 +79,7 @@ struct Node::Implementation {
   std::optional<Coordinator> coordinator;
 
   std::vector<std::pair<WorkerName, Frame>> frames;
+  std::vector<Packet> deferred_subscriptions;  // See MustSaveMembers.
   bool is_opening_store = false;
   bool may_have_computed = false;  // It has held a state, or its directory was used before.
   std::set<Invalidation> deferred_invalidations;  // See MergeOwnExclusions.

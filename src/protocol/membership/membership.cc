@@ -69,7 +69,7 @@ bool Membership::Merge(const LinkStateRecord& link_state) {
   member.record = record;
   entry.key() = member.record.name;
   members_.insert(std::move(entry));
-  member.has_record = true;
+  has_new_member_ |= !std::exchange(member.has_record, true);
   member.record_digest = ComputeDigest(Serialize(link_state));
   AbridgeRecord(link_state);
   ReplaceEdges(member, link_state.neighbors);
@@ -193,6 +193,7 @@ bool Membership::CheckRing() const {
 
 void Membership::Recompute(const std::set<WorkerName>& excluded, Time now) {
   ++version_;
+  if (std::exchange(has_new_member_, false)) ++member_version_;
   ComputeRoutes(excluded);
   EvictUnreachable(now);
   DropUnusedNames();

@@ -26,6 +26,8 @@ class Membership {
 
   // Increases with each Recompute.
   uint64_t GetVersion() const { return version_; }
+  // Increases with each Recompute that lists a worker which the previous one did not list.
+  uint64_t member_version() const { return member_version_; }
   // Covers the records of the reachable workers.
   Digest GetDigest() const { return digest_; }
 
@@ -134,6 +136,8 @@ class Membership {
   std::map<std::string, int> fast_majorities_;
   size_t max_replica_count_ = 0;
   uint64_t version_ = 0;
+  uint64_t member_version_ = 0;
+  bool has_new_member_ = false;  // Since the last Recompute.
   Digest digest_;
   bool is_ring_closed_ = false;
   bool has_draining_worker_ = false;

@@ -23,10 +23,9 @@ NodeMetadata::Contents NodeMetadata::ParseContents(ByteSpan bytes, Digest direct
   return contents;
 }
 
-NodeMetadata::StoredMembership NodeMetadata::ParseMembership(ByteSpan bytes) {
-  if (bytes.empty()) return {};
-  auto contents = Deserialize<Contents>(bytes, "worker metadata");
-  return {std::move(contents.guest_stages), std::move(contents.roster)};
+bool NodeMetadata::HasUnsavedMember() const {
+  return member_version_ != overlay_.membership().member_version() && disk_.IsOpen() &&
+         disk_.IsRetryDue() && !disk_.IsHung();
 }
 
 void NodeMetadata::RestoreUnauditedSteps() {
@@ -66,7 +65,7 @@ void NodeMetadata::OnStoreOpened(ByteSpan bytes) {
   }
   sites_.AddSites(saved_.known_sites);
   // Releases before 0.4.0 stored the sites only there.
-  for (const RosterEntry& entry : ParseMembership(bytes).roster) sites_.AddSites({entry.site});
+  for (const RosterEntry& entry : saved_.roster) sites_.AddSites({entry.site});
   invalidations_.MergeSuspicions(saved_.suspicions);
   ExtendSuspicions();
   std::set<Invalidation> stored;
@@ -88,7 +87,7 @@ void NodeMetadata::ExtendSuspicions() {
     invalidations_.ExtendSuspicions(*earlier_machine_id_, GetOwnMachineKey());
 }
 
-void NodeMetadata::SaveChanges() {
+void NodeMetadata::SaveChanges(bool is_urgent) {
   ExtendSuspicions();
   if (!disk_.IsOpen() || is_saving_ || !disk_.IsRetryDue()) return;
   Contents contents{.suspicions = invalidations_.suspicions(),
@@ -113,7 +112,8 @@ void NodeMetadata::SaveChanges() {
       contents.hung_job_name == saved_.hung_job_name &&
       contents.known_sites == saved_.known_sites && unaudited_steps_.IsSaved() &&
       (!earlier_machine_id_ || saved_.machine_key == GetOwnMachineKey());
-  if (context_.now < next_address_time_ && are_findings_saved) return;
+  if (context_.now < next_address_time_ && are_findings_saved && !is_urgent) return;
+  const uint64_t member_version = overlay_.membership().member_version();
   next_address_time_ =
       context_.now +
       std::max<Duration>(kAddressInterval,
@@ -130,6 +130,7 @@ void NodeMetadata::SaveChanges() {
   };
   if (are_findings_saved && roster_digest == saved_roster_digest_ &&
       std::all_of(contents.addresses.begin(), contents.addresses.end(), is_saved)) {
+    member_version_ = member_version;
     return;
   }
   for (const std::string& address : saved_.addresses) {
@@ -146,10 +147,11 @@ void NodeMetadata::SaveChanges() {
                             contents.known_sites != saved_.known_sites ||
                             !unaudited_steps_.IsSaved();
   disk_.Submit(
-      [this, contents, roster_digest, has_findings,
+      [this, contents, roster_digest, has_findings, member_version,
        version = unaudited_steps_.version()](Store& store) -> Completion {
         store.SaveMetadata(Serialize(contents), has_findings);
-        return [this, contents, roster_digest, version] {
+        return [this, contents, roster_digest, member_version, version] {
+          member_version_ = member_version;
           unaudited_steps_.ReportSavedVersion(version);
           is_saving_ = false;
           saved_ = contents;
@@ -157,7 +159,8 @@ void NodeMetadata::SaveChanges() {
           saved_roster_digest_ = roster_digest;
         };
       },
-      [this](const std::string& error) {
+      [this, member_version](const std::string& error) {
+        member_version_ = member_version;
         is_saving_ = false;
         disk_.ReportWriteError(error);
       });

@@ -30,16 +30,17 @@ class NodeMetadata {
 
   // Throws Error if `bytes` is malformed.
   void OnStoreOpened(ByteSpan bytes);
-  void SaveChanges();
+  // Without `is_urgent`, a change of only the roster or the addresses may wait for an interval.
+  void SaveChanges(bool is_urgent = false);
   bool IsSaving() const { return is_saving_; }
 
-  struct StoredMembership {
-    std::set<Stage> guest_stages;
-    std::vector<RosterEntry> roster;
-  };
-  // `bytes` is StoreMetadata::content. The result includes a roster that was stored under another
-  // NodeOptions::directory_id. Throws Error if `bytes` is malformed.
-  static StoredMembership ParseMembership(ByteSpan bytes);
+  // Whether the stored roster may lack a member, and the disk can be expected to store it.
+  bool HasUnsavedMember() const;
+
+  // `bytes` is StoreMetadata::content. Throws Error if it is malformed.
+  static std::vector<RosterEntry> ParseRoster(ByteSpan bytes, Digest directory_id) {
+    return ParseContents(bytes, directory_id).roster;
+  }
 
  private:
   // An entry's Invalidation::index is the number of equal entries before it.
@@ -86,6 +87,7 @@ class NodeMetadata {
   Contents saved_;  // Without its roster, which grows with the cluster.
   Digest saved_roster_digest_ = ComputeDigest(Serialize(std::vector<RosterEntry>()));
   std::optional<MachineId> earlier_machine_id_;  // Of this machine, before its last reboot.
+  uint64_t member_version_ = 0;  // Membership::member_version of the last attempt that has ended.
   bool is_saving_ = false;
   Time next_address_time_ = Time::min();
 };
