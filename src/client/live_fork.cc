@@ -6,10 +6,12 @@
 #include <mutex>
 #include <thread>
 
+#include "client/fork_quorum.h"
 #include "client/retention_lease.h"
 #include "fork/archive_check.h"
 #include "fork/retained_commits.h"
 #include "kernels/thread_pool.h"
+#include "transport/query.h"
 
 namespace farpipe {
 namespace {
@@ -56,7 +58,7 @@ class ClusterFork {
       : client_(locator.client()), request_(request), contacts_(FindRunningWorkers(locator)) {
     RunLocator::Routes found = locator.FindRoutes(contacts_, /*includes_unreachable=*/true);
     routes_ = std::move(found.routes);
-    for (const auto& [name, error] : found.errors) result_.absent_workers.push_back(name);
+    for (const auto& [name, error] : found.errors) quorum_.AddKnownWorker({name});
   }
 
   ForkResult Run() {
@@ -68,11 +70,10 @@ class ClusterFork {
           "no worker that answers has joined its run, so the last commit is unknown; name a "
           "running worker too, or choose the step with --fork-at");
     }
+    DiscoverWorkers();
     // The first round finds every error, and reads the data, while the run continues.
     const RunCommit checked_commit = SelectCheckedCommit();
-    CheckHistoryIsKnown();
-    if (!request_.step) CheckLastCommitIsKnown();
-    if (!request_.step) CheckAbsentWorkersAreNotAhead();
+    quorum_.CheckRequest(request_, last_step_);
     for (const RunLocator::Contact& contact : contacts_) {
       if (!request_.step)
         CheckArchiveIsNotAhead(contact.status.archive.steps, history_, last_step_);
@@ -89,24 +90,44 @@ class ClusterFork {
     if (!result_.is_repeated) CheckWorkers(plan.tokenizer());
     if (!result_.is_repeated && request_.step) {
       RecordExpiringSteps(CollectPinInventory(), /*includes_uncommitted=*/false, result_);
-    } else if (!result_.is_repeated && contacts_.front().status.run.phase == kPausedState) {
-      CheckLogHasLastStep(CollectPinInventory(), last_step_);
+    } else if (!result_.is_repeated) {
+      PinInventory inventory = CollectPinInventory();
+      // Running workers have committed those checkpoints by now.
+      inventory.commit_steps = CollectPinInventory().commit_steps;
+      CheckLogHasLastStep(inventory, last_step_);
     }
+    quorum_.CheckRequest(request_, last_step_);
     if (result_.is_repeated) {
       WaitUntilSwitched();  // The workers that have the fork pass it on.
     } else if (!request_.is_dry_run) {
-      const RunCommit commit = SelectLeasedCommit(checked_commit);
-      if (!HasSameRuns(history_, history)) throw Error("another fork was made in the meantime");
-      plan.AppendFork(commit, last_step_, result_);
+      try {
+        const RunCommit commit = SelectLeasedCommit(checked_commit);
+        if (!HasSameRuns(history_, history)) throw Error("another fork was made in the meantime");
+        plan.AppendFork(commit, last_step_, result_);
+        quorum_.CheckRequest(request_, last_step_);
+      } catch (const Error&) {
+        SendQueries(routes_, std::bind_front(&RetentionLease::CancelFork, &lease_));
+        throw;
+      }
       SwitchWorkers();
       NameUnlistedCommits();
     }
     result_.worker_count = static_cast<int>(routes_.size());
-    std::ranges::sort(result_.absent_workers);
+    for (const KnownWorker& worker : quorum_.ListAbsentWorkers()) {
+      if (!refusing_workers_.contains(worker.name)) result_.absent_workers.push_back(worker.name);
+    }
     return result_;
   }
 
  private:
+  using Routes = std::map<WorkerName, WorkerRoute>;
+  using WorkerQuery = std::function<void(const WorkerRoute&)>;
+  struct Failure {
+    std::string error;
+    bool is_refusal = false;  // The worker has answered with `error`.
+  };
+  using Failures = std::map<WorkerName, Failure>;
+
   std::map<WorkerName, ForkDataReply> QueryForkData(const ForkDataQuery& query) {
     std::map<WorkerName, ForkDataReply> replies;
     QueryWorkers([&](const WorkerRoute& route) {
@@ -135,57 +156,30 @@ class ClusterFork {
     return record;
   }
 
-  // A restarted or paused worker knows only its own log until it reaches every stage or times a
-  // step.
-  bool MayBeStale() const {
-    const auto is_current = [](const RunLocator::Contact& contact) {
-      return contact.status.step_seconds ||
-             std::ranges::count(contact.status.run.stages, WorkerName(), &StageStatus::leader) == 0;
-    };
-    return !result_.absent_workers.empty() && std::ranges::none_of(contacts_, is_current);
+  void FetchRoster(const WorkerRoute& route) {
+    RosterReport report = client_.FetchRoster(route);
+    const std::lock_guard lock(mutex_);
+    quorum_.AddReport(route.name, std::move(report));
   }
 
-  // No smaller quorum than all known workers proves that there is no later fork: the workers that
-  // two quorums share may have been restored from backups in between.
-  void CheckHistoryIsKnown() const {
-    if (!MayBeStale() || request_.is_forced) return;
-    throw Error(
-        "the workers that answer are paused or have not reached every stage since their start, and "
-        "{} may have a later fork, so this one could split the run. Name or start those too. If "
-        "they are retired, add --force and --fork-at STEP; the last commit here is step {}",
-        fmt::join(result_.absent_workers, ", "), last_step_);
-  }
-
-  // The absent workers may be only cut off, and have taken over the other stages. That is likely if
-  // they are the majority, or the only replicas of a stage.
-  void CheckAbsentWorkersAreNotAhead() const {
-    std::set<WorkerName> absent_names;
-    bool lacks_own_replica = false;
-    for (const RunLocator::Contact& contact : contacts_) {
-      const RunStatus& run = contact.status.run;
-      for (const WorkerStatus& worker : run.workers) {
-        if (worker.state != "unreachable" || routes_.contains(worker.name)) continue;
-        absent_names.insert(worker.name);
-        lacks_own_replica |= std::ranges::none_of(run.workers, [&](const WorkerStatus& other) {
-          return other.stage == worker.stage && routes_.contains(other.name);
-        });
+  // Collects the rosters. A contact that has not joined its run lists no workers, so this also asks
+  // those that only a roster names.
+  void DiscoverWorkers() {
+    std::set<WorkerName> asked_names;
+    for (const KnownWorker& worker : quorum_.ListAbsentWorkers()) asked_names.insert(worker.name);
+    for (Routes routes = routes_; !routes.empty();) {
+      for (const auto& [name, route] : routes) {
+        asked_names.insert(name);
+        routes_.emplace(name, route);
+      }
+      RemoveFailedWorkers(SendQueries(routes, std::bind_front(&ClusterFork::FetchRoster, this)),
+                          request_.is_forced);
+      routes.clear();
+      for (const KnownWorker& worker : quorum_.ListAbsentWorkers()) {
+        if (worker.address.empty() || asked_names.contains(worker.name)) continue;
+        routes.emplace(worker.name, WorkerRoute{worker.name, worker.address});
       }
     }
-    if (!lacks_own_replica && absent_names.size() <= routes_.size()) return;
-    throw Error(
-        "{} may be only cut off, have taken over the other stages, and have later commits than "
-        "step {}; name those too, choose the step with --fork-at, or run `farpipe forget` if their "
-        "machines are gone",
-        fmt::join(absent_names, ", "), last_step_);
-  }
-
-  void CheckLastCommitIsKnown() const {
-    if (!MayBeStale()) return;
-    throw Error(
-        "the workers that answer are paused or have not reached every stage since their start, and "
-        "{} may have later commits than step {}; name or start those too, or choose the step with "
-        "--fork-at",
-        fmt::join(result_.absent_workers, ", "), last_step_);
   }
 
   void CheckWorkers(const DataTokenizer& tokenizer) {
@@ -211,7 +205,7 @@ class ClusterFork {
                   fmt::join(errors, "\n  "));
     }
     CheckWorkersTogether(checks, result_.history, tokenizer);
-    result_.warnings.assign(warnings.begin(), warnings.end());
+    result_.warnings.insert(result_.warnings.end(), warnings.begin(), warnings.end());
   }
 
   void MergeHistory(const RunHistory& history) {
@@ -275,19 +269,24 @@ class ClusterFork {
     return commit;
   }
 
-  PinInventory CollectPinInventory() {
-    PinInventory inventory;
-    QueryWorkers([&](const WorkerRoute& route) {
+  WorkerQuery CreatePinQuery(PinInventory& merged_inventory) {
+    return [this, &merged_inventory](const WorkerRoute& route) {
       const PinInventory reply = client_.AddPins(route, {});
       const std::lock_guard lock(mutex_);
-      inventory.Merge(reply);
-    });
+      merged_inventory.Merge(reply);
+    };
+  }
+
+  PinInventory CollectPinInventory() {
+    PinInventory inventory;
+    QueryWorkers(CreatePinQuery(inventory));
     return inventory;
   }
 
   // The workers keep the result until they have switched.
   RunCommit SelectLeasedCommit(const RunCommit& checked_commit) {
     QueryWorkers([&](const WorkerRoute& route) { lease_.Acquire(route); });
+    QueryWorkers(std::bind_front(&ClusterFork::FetchRoster, this));
     CollectInventories(/*delays_stop=*/false);
     const Step step = request_.step.value_or(last_step_);
     known_step_ = last_step_;
@@ -297,7 +296,10 @@ class ClusterFork {
     }
     std::set<Step> steps = {step};
     for (const StepId id : result_.expiring.steps) steps.insert(id.step);
-    QueryWorkers([&](const WorkerRoute& route) { lease_.RenewForFork(route, steps); });
+    // Two clients that both ignored the other's lease would split the run.
+    RemoveFailedWorkers(
+        SendQueries(routes_, [&](const WorkerRoute& route) { lease_.RenewForFork(route, steps); }),
+        /*accepts_refusals=*/false);
     const StepCatalog catalog(CollectInventories(/*delays_stop=*/true));
     // The notes about the step were printed in the first round.
     ForkRequest request = request_;
@@ -306,33 +308,35 @@ class ClusterFork {
   }
 
   void SwitchWorkers() {
-    const std::map<WorkerName, WorkerRoute> checked_routes = routes_;
-    const size_t absent_count = result_.absent_workers.size();
+    const auto start_fork = [this](const WorkerRoute& route) {
+      client_.StartFork(route, result_.history, lease_.id());
+    };
+    Routes unconfirmed_routes;
+    Failures failures;
     // A worker that switches relays nothing more.
     for (const bool is_relayed : {true, false}) {
-      QueryWorkers([&](const WorkerRoute& route) {
-        if (route.is_relayed == is_relayed) client_.StartFork(route, result_.history, lease_.id());
-      });
+      Routes routes = routes_;
+      std::erase_if(routes,
+                    [&](const auto& entry) { return entry.second.is_relayed != is_relayed; });
+      failures.merge(SendQueries(routes, start_fork));
     }
+    if (failures.size() == routes_.size()) RemoveFailedWorkers(failures, /*accepts_refusals=*/true);
     // A request also fails if its worker, or the relay, is restarting because a peer has told it of
     // the fork. So only a second failure, after the restarts, counts.
-    const auto confirmed_routes = std::exchange(routes_, checked_routes);
-    result_.absent_workers.resize(absent_count);
+    for (const auto& [name, failure] : failures) unconfirmed_routes.emplace(name, routes_.at(name));
     WaitUntilSwitched();
-    QueryWorkers([&](const WorkerRoute& route) {
-      if (!confirmed_routes.contains(route.name))
-        client_.StartFork(route, result_.history, lease_.id());
-    });
+    RemoveFailedWorkers(SendQueries(unconfirmed_routes, start_fork), /*accepts_refusals=*/true);
   }
 
   // The fork has taken effect, so a failure is no error: `status` names those steps too.
-  void NameUnlistedCommits() try {
-    result_.unlisted_steps =
-        DescribeUnlistedCommits(client_.AddPins(routes_.begin()->second, {}), known_step_, result_);
-  } catch (const Error& error) {
+  void NameUnlistedCommits() {
+    PinInventory inventory;  // A worker's log may lack the last commits before its switch.
+    const Failures failures = SendQueries(routes_, CreatePinQuery(inventory));
+    result_.unlisted_steps = DescribeUnlistedCommits(inventory, known_step_, result_);
+    if (failures.size() < routes_.size()) return;
     result_.warnings.push_back(
         fmt::format("cannot tell whether steps after {} were committed before the switch: {}",
-                    known_step_, error.what()));
+                    known_step_, failures.begin()->second.error));
   }
 
   // Whether `contact` is in the fork, and again reaches the switched workers that it reached
@@ -370,22 +374,56 @@ class ClusterFork {
     }
   }
 
-  // A worker that fails is not asked again. Throws Error if all have failed.
-  void QueryWorkers(const std::function<void(const WorkerRoute&)>& query_worker) {
-    const std::vector<std::pair<WorkerName, WorkerRoute>> workers(routes_.begin(), routes_.end());
-    std::string last_error;
+  // A relay, or another worker at the same address, also answers with an error.
+  bool IsReachable(const WorkerRoute& route) const try {
+    client_.CheckRoute(route);
+    return true;
+  } catch (const Error&) {
+    return false;
+  }
+
+  Failures SendQueries(const Routes& routes, const WorkerQuery& query_worker) {
+    const std::vector<std::pair<WorkerName, WorkerRoute>> workers(routes.begin(), routes.end());
+    Failures failures;
     pool_.ParallelFor(workers.size(), [&](size_t index) {
       const auto& [name, route] = workers[index];
       try {
         query_worker(route);
       } catch (const Error& error) {
+        const bool is_refusal =
+            dynamic_cast<const QueryFailedError*>(&error) != nullptr && IsReachable(route);
         const std::lock_guard lock(mutex_);
-        last_error = error.what();
-        routes_.erase(name);
-        result_.absent_workers.push_back(name);
+        failures[name] = {error.what(), is_refusal};
       }
     });
-    if (routes_.empty()) throw Error("no worker accepted the fork: {}", last_error);
+    return failures;
+  }
+
+  // Those workers are not asked again. Throws Error if none is left. A worker that refuses is
+  // present, and may have later commits, so that throws too unless `accepts_refusals`.
+  void RemoveFailedWorkers(const Failures& failures, bool accepts_refusals) {
+    for (const auto& [name, failure] : failures) {
+      if (failure.is_refusal && !accepts_refusals) {
+        throw Error(
+            "worker {} has refused the fork, so the run is unchanged: {}. If that persists, stop "
+            "that worker",
+            name, failure.error);
+      }
+      if (failure.is_refusal) {
+        refusing_workers_.insert(name);
+        result_.warnings.push_back(
+            fmt::format("worker {} has refused, and follows when it reaches the others: {}", name,
+                        failure.error));
+      }
+      routes_.erase(name);
+      quorum_.AddKnownWorker({name});
+      quorum_.RemoveReport(name);
+      if (routes_.empty()) throw Error("no worker accepted the fork: {}", failure.error);
+    }
+  }
+
+  void QueryWorkers(const WorkerQuery& query_worker) {
+    RemoveFailedWorkers(SendQueries(routes_, query_worker), request_.is_forced);
   }
 
   const WorkerClient& client_;
@@ -394,7 +432,9 @@ class ClusterFork {
   RetentionLease lease_{client_};
   ThreadPool pool_{kMaxConcurrentQueries};
   std::mutex mutex_;
-  std::map<WorkerName, WorkerRoute> routes_;
+  Routes routes_;  // Of the workers that have answered every query.
+  ForkQuorum quorum_;
+  std::set<WorkerName> refusing_workers_;
   Step last_step_;      // The last commit that any worker has named.
   Step known_step_;     // `last_step_` when the abandoned steps were listed.
   RunHistory history_;  // The newest of any worker.

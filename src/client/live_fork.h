@@ -13,7 +13,7 @@ class NoWorkerError : public Error {
 
 // `farpipe fork`: makes running or paused workers continue from a commit with other settings.
 // Throws Error, with the run unchanged, unless the workers that answer hold every stage of that
-// commit, and each of them can run the fork.
+// commit, each of them can run the fork, and ForkQuorum accepts the absence of the others.
 ForkResult ForkCluster(RunLocator& locator, const ForkRequest& request);
 
 }  // namespace farpipe

@@ -55,7 +55,15 @@ void RetentionLease::RenewForFork(const WorkerRoute& route, const std::set<Step>
   auto renewer = renewers_.extract(route.name);
   lock.unlock();
   renewer = {};  // Joins the thread.
-  client_.UpdateLease(route, {id_, steps, kForkLeaseDurationMs, /*is_renewal=*/true});
+  client_.UpdateLease(route, {.id = id_,
+                              .steps = steps,
+                              .duration_ms = kForkLeaseDurationMs,
+                              .is_renewal = true,
+                              .is_for_fork = true});
+}
+
+void RetentionLease::CancelFork(const WorkerRoute& route) const {
+  client_.UpdateLease(route, {.id = id_, .duration_ms = 0});
 }
 
 void RetentionLease::RenewUntilStopped(const std::stop_token& stop_token, const WorkerRoute& route,

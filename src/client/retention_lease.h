@@ -28,8 +28,11 @@ class RetentionLease {
   SharedBytes QueryCheckpoints(const WorkerRoute& route, const CheckpointQuery& query);
   // Renews the lease on `route` for the last time, and only for `steps`. What the worker
   // holds of those steps afterwards, it keeps for as long as any worker accepts a fork with `id`.
-  // Throws Error if the lease has lapsed.
+  // Throws Error if the lease has lapsed, or if another client has called this there.
   void RenewForFork(const WorkerRoute& route, const std::set<Step>& steps);
+
+  // Undoes RenewForFork, for a fork that no worker was asked to start. Throws Error.
+  void CancelFork(const WorkerRoute& route) const;
 
   uint64_t id() const { return id_; }
 

@@ -92,6 +92,12 @@ InputRecord WorkerClient::FetchInputs(const std::string& address) const {
       "inputs of " + address);
 }
 
+RosterReport WorkerClient::FetchRoster(const WorkerRoute& route) const {
+  return Deserialize<RosterReport>(
+      SendOnRoute(route, Serialize(Query(RosterQuery())), kSwitchTimeout),
+      "roster of worker " + route.name);
+}
+
 ForkInventory WorkerClient::FetchForkInventory(const WorkerRoute& route, bool delays_stop) const {
   const Query query = ForkInventoryQuery{delays_stop};
   return Deserialize<ForkInventory>(

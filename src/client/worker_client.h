@@ -8,6 +8,7 @@
 #include "data/input_record.h"
 #include "fork/fork_files.h"
 #include "fork/stage_capacity.h"
+#include "protocol/membership/roster_report.h"
 #include "status/status_document.h"
 #include "status/status_report.h"
 #include "store/checkpoint_query.h"
@@ -33,6 +34,9 @@ struct ForkInventoryQuery {
   bool delays_stop = false;
   FARPIPE_FIELDS(delays_stop)
 };
+struct RosterQuery {
+  FARPIPE_FIELDS()
+};
 struct ForkQuery {
   RunHistory history;
   uint64_t lease_id = 0;
@@ -45,7 +49,8 @@ struct LeaseQuery {
   uint32_t duration_ms = 0;  // From its arrival, by the monotonic clock. 0 releases the lease.
   bool is_renewal = false;   // It then fails if the lease has expired.
   bool waits_for_disk = false;
-  FARPIPE_FIELDS(id, steps, duration_ms, is_renewal, waits_for_disk)
+  bool is_for_fork = false;  // It then fails while another client has such a lease.
+  FARPIPE_FIELDS(id, steps, duration_ms, is_renewal, waits_for_disk, is_for_fork)
 };
 struct PinQuery {
   PinSet pins;
@@ -75,7 +80,7 @@ struct CompressedQuery {
 };
 using Query = std::variant<StatusQuery, CheckpointQuery, ForkInventoryQuery, ForkQuery,
                            ForkCheckQuery, InputsQuery, AddressedQuery, LeaseQuery, PinQuery,
-                           ForgetQuery, ForkDataQuery, CompressedQuery>;
+                           ForgetQuery, ForkDataQuery, CompressedQuery, RosterQuery>;
 
 struct WorkerRoute {
   WorkerName name;
@@ -119,6 +124,7 @@ class WorkerClient {
   // Returns ReadInputRecord of the worker's state directory.
   InputRecord FetchInputs(const WorkerRoute& route) const;
   InputRecord FetchInputs(const std::string& address) const;
+  RosterReport FetchRoster(const WorkerRoute& route) const;
   // With `delays_stop`, a stop request waits for a few seconds, so that it does not split
   // StartFork.
   ForkInventory FetchForkInventory(const WorkerRoute& route, bool delays_stop) const;

@@ -59,6 +59,13 @@ void Node::ForgetWorker(const WorkerName& name) {
   implementation_->status.roster().ForgetWorker(name);
 }
 
+RosterReport Node::CreateRosterReport() const {
+  RosterReport report = implementation_->status.roster().CreateReport();
+  report.is_restored = implementation_->disk.IsOpen();
+  report.is_running = !implementation_->context.options.is_paused;
+  return report;
+}
+
 bool Node::IsStopping() const {
   return implementation_->stop_saver.HasRequest() || implementation_->termination.IsShuttingDown();
 }

@@ -11,6 +11,7 @@
 #include "config/config.h"
 #include "config/run_history.h"
 #include "protocol/host.h"
+#include "protocol/membership/roster_report.h"
 #include "protocol/scale_thresholds.h"
 #include "protocol/status.h"
 #include "store/pins.h"
@@ -119,6 +120,8 @@ class Node {
   void ForgetWorker(const WorkerName& name);
   // See Context::lacks_initial_weights.
   bool LacksInitialWeights() const;
+  // Leaves RosterReport::is_advancing unset.
+  RosterReport CreateRosterReport() const;
   // Whether this or a reachable worker was asked to stop, or the run has failed.
   bool IsStopping() const;
   // The neighbours that have announced their exit.

@@ -14,7 +14,13 @@ void LeaseTable::UpdateLease(const LeaseQuery& query, TimePoint now) {
   if (query.is_renewal && !leases_.contains(query.id)) {
     throw Error("the lease on retention has expired, or the worker has restarted");
   }
-  leases_[query.id] = {now + std::chrono::milliseconds(query.duration_ms), query.steps};
+  for (const auto& [id, lease] : leases_) {
+    if (!query.is_for_fork || !lease.is_for_fork || id == query.id) continue;
+    throw Error("another `farpipe fork` is in progress, and its lease lasts for up to {} s",
+                std::chrono::ceil<std::chrono::seconds>(lease.expiry_time - now).count());
+  }
+  leases_[query.id] = {now + std::chrono::milliseconds(query.duration_ms), query.steps,
+                       query.is_for_fork};
 }
 
 bool LeaseTable::IsLeased(Step step, TimePoint now) const {

@@ -13,7 +13,7 @@ class LeaseTable {
  public:
   using TimePoint = std::chrono::steady_clock::time_point;
 
-  // Throws Error for the renewal of a lease that has expired.
+  // Throws Error for the renewal of a lease that has expired, and for a second lease for a fork.
   void UpdateLease(const LeaseQuery& query, TimePoint now);
   // Whether a lease forbids deleting the checkpoints of `step`, in any run.
   bool IsLeased(Step step, TimePoint now) const;
@@ -25,6 +25,7 @@ class LeaseTable {
   struct Lease {
     TimePoint expiry_time;
     std::set<Step> steps;
+    bool is_for_fork = false;
   };
 
   std::map<uint64_t, Lease> leases_;

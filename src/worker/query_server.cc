@@ -9,6 +9,7 @@
 #include "transport/long_message.h"
 #include "transport/transport.h"
 #include "worker/fork_check.h"
+#include "worker/stored_roster.h"
 
 namespace farpipe {
 namespace {
@@ -196,6 +197,17 @@ void QueryServer::ReportDiskProgress() {
 void QueryServer::HandleQuery(InputsQuery /*query*/, const QueryResponder& respond) {
   SubmitDiskJob([this] { return SharedBytes(Serialize(ReadInputRecord(reader_.GetDirectory()))); },
                 respond);
+}
+
+void QueryServer::HandleQuery(RosterQuery /*query*/, const QueryResponder& respond) {
+  RosterReport report = callbacks_.get_roster();
+  if (report.is_restored) return respond({"", SharedBytes(Serialize(report))});
+  SubmitDiskJob(
+      [this, report]() mutable {
+        AddStoredRoster(reader_.GetDirectory(), callbacks_.directory_id, report);
+        return SharedBytes(Serialize(report));
+      },
+      respond);
 }
 
 void QueryServer::HandleQuery(ForkInventoryQuery query, const QueryResponder& respond) {

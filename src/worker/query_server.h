@@ -34,6 +34,8 @@ class QueryServer {
     std::function<bool()> is_stopping;
     std::function<void(const PinSet&)> add_pins;           // See Node::AddPins.
     std::function<void(const WorkerName&)> forget_worker;  // See Node::ForgetWorker.
+    std::function<RosterReport()> get_roster;
+    Digest directory_id;  // See NodeOptions.
   };
 
   QueryServer(asio::io_context& io_context, const std::filesystem::path& state_directory,
@@ -67,6 +69,7 @@ class QueryServer {
   void HandleQuery(StatusQuery query, const QueryResponder& respond);
   void HandleQuery(const CheckpointQuery& query, const QueryResponder& respond);
   void HandleQuery(InputsQuery query, const QueryResponder& respond);
+  void HandleQuery(RosterQuery query, const QueryResponder& respond);
   void HandleQuery(ForkInventoryQuery query, const QueryResponder& respond);
   void HandleQuery(const ForkQuery& query, const QueryResponder& respond) const;
   void HandleQuery(const ForkCheckQuery& query, const QueryResponder& respond);

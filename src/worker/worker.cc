@@ -62,6 +62,7 @@ class Worker final : private TransportListener {
 
   // For QueryServer.
   StatusReport GetStatus(bool polls_leaders);
+  RosterReport CreateRosterReport();
   bool IsDiscoveringPeers();
   bool IsStopping() { return runner_ && runner_->node().IsStopping(); }
   bool SendRelayedQuery(const WorkerName& destination, RelayedQuery message);
@@ -74,6 +75,7 @@ class Worker final : private TransportListener {
   void FlushOutput(bool is_restart, std::chrono::milliseconds timeout);
   std::string AddDivergenceAdvice(const std::string& failure);
   bool RequestDrain();
+  std::set<WorkerName> ListMetWorkers();
 
   const WorkerOptions& options_;
   NodeOptions node_options_;
@@ -89,7 +91,8 @@ class Worker final : private TransportListener {
                     std::bind_front(&Worker::SendFinalReplies, this),
                     std::bind_front(&Worker::FlushOutput, this),
                     std::bind_front(&Worker::AddDivergenceAdvice, this),
-                    std::bind_front(&Worker::RequestDrain, this)}};
+                    std::bind_front(&Worker::RequestDrain, this),
+                    std::bind_front(&Worker::ListMetWorkers, this)}};
   const WorkerServices services_{options_, io_context_, transport_,
                                  console_, exit_,       background_thread_};
   DataLoader data_loader_;
@@ -137,7 +140,8 @@ Worker::Worker(const WorkerOptions& options, StartupState state)
            },
            [this](const WorkerName& name) {
              if (Node* node = GetNodeForInput()) node->ForgetWorker(name);
-           }}) {
+           },
+           std::bind_front(&Worker::CreateRosterReport, this), node_options_.directory_id}) {
   node_options_.is_leased = [this](Step step) {
     return query_server_.IsLeased(step) || archive_supervisor_.NeedsStep(step);
   };
@@ -316,6 +320,28 @@ StatusReport Worker::GetStatus(bool polls_leaders) {
   status.FillFromConfig(options_.config);
   if (line_.empty()) line_ = status.line;
   return status;
+}
+
+RosterReport Worker::CreateRosterReport() {
+  if (!runner_) return {};
+  const StatusReport status = GetStatus(/*polls_leaders=*/false);
+  const std::string& phase = status.run.phase;
+  RosterReport report = runner_->node().CreateRosterReport();
+  report.is_advancing =
+      phase != kStartingPhase && phase != "stalled" && phase != kPausedState && !status.is_overdue;
+  for (KnownWorker& worker : report.workers) {
+    worker.was_met |= options_.adopted_run.met_workers.contains(worker.name);
+  }
+  return report;
+}
+
+std::set<WorkerName> Worker::ListMetWorkers() {
+  std::set<WorkerName> names = options_.adopted_run.met_workers;
+  if (!runner_) return names;
+  for (const KnownWorker& worker : runner_->node().CreateRosterReport().workers) {
+    if (worker.was_met) names.insert(worker.name);
+  }
+  return names;
 }
 
 bool Worker::IsDiscoveringPeers() {

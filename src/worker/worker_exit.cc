@@ -74,6 +74,7 @@ void WorkerExit::RestartInRun(AdoptedRun run, const std::string& message) {
   const WorkerOptions& options = dependencies_.options;
   if (HasSameRuns(run.history, options.config.history))
     run.has_hung_disk = options.adopted_run.has_hung_disk;
+  run.met_workers = dependencies_.list_met_workers();
   next_run_ = std::move(run);
   if (dependencies_.endpoint.is_listening()) {
     next_listen_descriptor_ = dependencies_.transport.DuplicateListener();

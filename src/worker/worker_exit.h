@@ -33,6 +33,7 @@ class WorkerExit {
     std::function<std::string(const std::string& failure)> add_divergence_advice;
     // Returns false if there is no node. Otherwise its outcome follows.
     std::function<bool()> request_drain;
+    std::function<std::set<WorkerName>()> list_met_workers;  // See AdoptedRun.
   };
 
   explicit WorkerExit(Dependencies dependencies);

@@ -6,6 +6,7 @@
 
 #include "config/config_source.h"
 #include "fork/command_check.h"
+#include "protocol/host.h"
 
 namespace farpipe {
 
@@ -17,7 +18,8 @@ struct AdoptedRun {
   bool has_hung_disk = false;
   // The worker has adopted `history` before it ran with its arguments.
   bool has_unchecked_arguments = false;
-  FARPIPE_FIELDS(history, replay, is_new_run, has_hung_disk, has_unchecked_arguments)
+  std::set<WorkerName> met_workers;  // See KnownWorker::was_met, for which a switch is no start.
+  FARPIPE_FIELDS(history, replay, is_new_run, has_hung_disk, has_unchecked_arguments, met_workers)
 };
 
 // The arguments of `farpipe worker`.

@@ -225,7 +225,7 @@ def test_drain_hands_over_the_pin_of_an_abandoned_run(run):
                               "--step", pinned_step, "--output", run.directory / "export"))
 
 
-def test_side_that_has_taken_over_forks_only_once_the_others_are_forgotten(run):
+def test_side_that_has_taken_over_forks_only_with_force(run):
     group = start_group(run, {"runtime.rebalance_delay_ms": 60000, "runtime.replay_delay_ms": 500,
                               "checkpoint.commit_every": 1},
                         sites={"a1": "west", "b1": "west"})
@@ -235,7 +235,9 @@ def test_side_that_has_taken_over_forks_only_once_the_others_are_forgotten(run):
     result = group.query("fork", "a1", "--set=optimizer.learning_rate=0.001")
     assert result.returncode == 1 and "a0, b0 may be only cut off" in result.stderr
     check_success(group.query("forget", "a1", "a0", "b0"))
-    step = group.fork("a1", {"optimizer.learning_rate": 0.001})
+    result = group.query("fork", "a1", "--set=optimizer.learning_rate=0.001")
+    assert result.returncode == 1 and "a0, b0 may be only cut off" in result.stderr
+    step = group.fork("a1", {"optimizer.learning_rate": 0.001}, "--force")
     group.wait_for_step("a1", step + 3, run_count=2)
 
 

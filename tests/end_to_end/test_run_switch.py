@@ -101,7 +101,7 @@ def test_a_fork_that_ends_a_drain_advises_keeping_the_directory(run):
     log_path = run.directory / "a.log"
     wait_until(lambda: "Draining for" in log_path.read_text(), "a drains")
     run.start_process(["fork", group.get_directory("a"), *group.secret_option, "--fork-at=5",
-                       "--set=training.steps=999999"], run.directory / "fork.log")
+                       "--set=training.steps=999999", "--force"], run.directory / "fork.log")
     assert group.wait_for_exit() == [-signal.SIGTERM]
     assert "another run. Keep this state directory." in log_path.read_text().splitlines()[-1]
 

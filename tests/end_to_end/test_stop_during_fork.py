@@ -23,7 +23,7 @@ def test_every_worker_logs_the_commit_of_a_stop(run, machines):  # noqa: F811
     fork = run.start_process(
         ["fork", machines.get_address("a1"), "--secret-file", machines.secret_path, "--fork-at", 10,
          "--set", f'data.train=["{run.directory}/other.bin"]',
-         "--set", f'data.validation=["{run.directory}/val.bin"]'], fork_log_path)
+         "--set", f'data.validation=["{run.directory}/val.bin"]', "--force"], fork_log_path)
     wait_until(lambda: machines.faults.has_blocked(1), "the workers check the fork")
 
     # The others commit without a0y, which then has records left to append.

@@ -47,5 +47,18 @@ TEST(LeaseTableTest, ForkNeedsALeaseThatOutlastsTheSwitch) {
   EXPECT_THROW(leases.CheckForkLease(2, kStart), Error);
 }
 
+TEST(LeaseTableTest, OnlyOneClientAtATimeHoldsALeaseForAFork) {
+  LeaseTable leases;
+  const LeaseQuery first{.id = 1, .duration_ms = 60'000, .is_for_fork = true};
+  const LeaseQuery second{.id = 2, .duration_ms = 60'000, .is_for_fork = true};
+  leases.UpdateLease(first, kStart);
+  EXPECT_NO_THROW(leases.UpdateLease(first, kStart));
+  EXPECT_NO_THROW(leases.UpdateLease({.id = 2, .duration_ms = 20'000}, kStart));
+  EXPECT_THROW(leases.UpdateLease(second, kStart + 59s), Error);
+  EXPECT_NO_THROW(leases.UpdateLease(second, kStart + 60s));
+  leases.UpdateLease({.id = 2}, kStart + 61s);
+  EXPECT_NO_THROW(leases.UpdateLease(first, kStart + 61s));
+}
+
 }  // namespace
 }  // namespace farpipe

@@ -123,6 +123,17 @@ std::vector<RosterEntry> WorkerRoster::ListAbsentWorkers() const {
   return entries;
 }
 
+RosterReport WorkerRoster::CreateReport() const {
+  RosterReport report{.has_stored_roster = has_stored_entries_};
+  for (const RosterEntry& entry : ListEntriesToStore()) {
+    report.workers.push_back({.name = entry.name,
+                              .address = entry.address,
+                              .was_met = membership_.FindRecord(entry.name) != nullptr,
+                              .has_left = entry.has_left});
+  }
+  return report;
+}
+
 std::vector<RosterEntry> WorkerRoster::ListEntriesToStore() const {
   std::vector<RosterEntry> entries = ListAbsentWorkers();
   for (const WorkerInfo* worker : membership_.ListReachable()) {

@@ -6,6 +6,7 @@
 
 #include "protocol/context.h"
 #include "protocol/membership/membership.h"
+#include "protocol/membership/roster_report.h"
 
 namespace farpipe {
 
@@ -26,6 +27,8 @@ class WorkerRoster {
   void ForgetWorker(const WorkerName& name);
   // Omits the workers that have been replaced or retired, unless their stage has no replica.
   std::vector<RosterEntry> ListAbsentWorkers() const;
+  // Sets RosterReport::workers and RosterReport::has_stored_roster.
+  RosterReport CreateReport() const;
 
   RosterRequest CreateRequest() const { return {.includes_restored = !has_stored_entries_}; }
   RosterUpdate AnswerRequest(const RosterRequest& request) const;

@@ -1,0 +1,15 @@
+#pragma once
+
+#include <filesystem>
+
+#include "protocol/membership/roster_report.h"
+
+namespace farpipe {
+
+// Adds the roster in `state_directory` to the report of a worker whose node has not restored it.
+// `directory_id` is NodeOptions::directory_id. Throws Error if it is unreadable, and `report` names
+// no other worker.
+void AddStoredRoster(const std::filesystem::path& state_directory, Digest directory_id,
+                     RosterReport& report);
+
+}  // namespace farpipe
