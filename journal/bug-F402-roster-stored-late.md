@@ -6,10 +6,10 @@
 
 **Cause.** `NodeMetadata::SaveChanges` stored the roster every 500 ms, and 10 ms per worker in a large cluster. Meanwhile the worker served its state to the new peer, and committed with it.
 
-**Fix.** A new name in the membership starts a write at once. Until that has ended, the node defers subscriptions, and neither updates its replicas nor appends commits nor reports (`MustSaveMembers`). A counter in `Membership` detects new names, because a set of stored names on each worker would grow with the square of the cluster. Names that are stored already need no write. The tests' waits are removed.
+**Fix.** A new name in the membership starts a write at once. Until that has ended, the node defers subscriptions, and saves no checkpoint (`MustSaveMembers`). A counter in `Membership` detects new names, because a set of stored names on each worker would grow with the square of the cluster. Names that are stored already need no write. The tests' waits are removed.
 
-**Wrong guesses.** The first version also waited before the run's first update, when there is nothing to protect. That delayed each start by many writes, and five of the simulator's tests failed. Holding back only the commit log, as for unaudited steps, protects nothing: the danger is that the peer continues, not that this worker's log grows.
+**Wrong guesses.** The first version also waited before the run's first update, when there is nothing to protect. It held back the replicas' updates and reports too. That delayed starts and replays, and five of the simulator's tests failed. Holding back only the commit log, as for unaudited steps, protects nothing: the danger is that the peer continues, not that this worker's log grows.
 
-**Cost.** Each worker pauses for one write of its metadata when a new name joins. A failed or hung disk does not hold up the run, so such a worker may still lack a member after a restart.
+**Cost.** Each worker serves nothing during one write of its metadata when a new name joins. A failed or hung disk does not hold up the run, so such a worker may still lack a member after a restart.
 
 **Test.** `StoredRosterTest.WorkerStoresAJoinerBeforeThatHasItsState`.

@@ -226,12 +226,12 @@ void Node::Implementation::Reconcile() {
   // Known members need no write, so this may end the wait at once.
   if (MustSaveMembers()) metadata.SaveChanges(/*is_urgent=*/true);
   if (!MustSaveMembers()) DispatchDeferredSubscriptions();
-  if (disk.IsReady() && !MustSaveMembers() && replicas.UpdateReplicas()) {
+  if (disk.IsReady() && replicas.UpdateReplicas()) {
     // The worker that answers `stop` names the last commit, and may exit before this one. After a
     // failure, the peers that have exited no longer contradict a faulty worker.
     if (termination.IsShuttingDown()) ledger.WithdrawProposal();
     ledger.UpdateLog();
-    checkpoint_manager.StartNextChange();
+    if (!MustSaveMembers()) checkpoint_manager.StartNextChange();
     reporter.PublishReports();
   }
   drainer.PlanLeaderlessHandovers();

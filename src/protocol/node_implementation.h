@@ -32,8 +32,8 @@ struct Node::Implementation {
   void DispatchPacket(Packet packet, const SharedBytes& payload);
   void DispatchFrames();
   void DispatchLoopbackPackets();
-  // The node then neither serves nor reports anything. After a crash, it would not know the member
-  // that may have continued the run from its states.
+  // The node then neither serves objects nor saves checkpoints. After a crash, it would not know
+  // the member that may have continued the run from its states.
   bool MustSaveMembers() const;
   void DispatchDeferredSubscriptions();
   void MergeOwnExclusions();
