@@ -6,7 +6,7 @@
 
 **Cause.** `ClusterFork::MayBeStale` took "has timed a step" or "every stage has a leader" for "is current". Both hold for any group that hosts every stage. The check ran once, and `QueryWorkers` then turned every error into an absence.
 
-**Fix.** `MayBeStale` and the three checks around it are gone. Each worker reports its roster (`RosterReport`), and `ForkQuorum` decides from those alone; the table is in [the manual](../docs/steering.md#absent-workers). It decides after the first round, and again under the lease, just before the switch. The other half of the fix is that a fork deletes only what its command listed.
+**Fix.** `MayBeStale` and the three checks around it are gone. Each worker reports its roster (`RosterReport`), and `ForkQuorum` decides from those alone; the table is in [the manual](../docs/steering.md#absent-workers). It decides after the first round, and again under the lease, just before the switch. The other half of the fix is that a fork deletes [only what its command listed](unlisted-abandoned-steps.md).
 
 - **Met since the start.** A switch to a fork restarts the process, so `AdoptedRun` carries the names that it had met. Otherwise every second fork beside a dead machine would need `--fork-at`.
 - **Empty workers.** Beside an absent worker that nobody has met, those that started without a roster do not count. One stale worker and two new ones are no majority against two others.
@@ -14,7 +14,7 @@
 - **Two commands at once.** The lease for a fork is exclusive. Two majorities share a worker, so at most one command succeeds. One that fails releases its lease.
 - **A shortened log.** `CheckLogHasLastStep` ran only if the first contact was paused. It now runs for every fork without `--fork-at`.
 
-**Options that were dropped.** Requiring that a majority has met each absent worker refuses a plain fork after one death and one restart among three workers. Leaving drained or forgotten workers out of the count lets two halves fork, as [draining.md](draining.md) explains.
+**Options that were dropped.** Requiring that a majority has met each absent worker refuses a plain fork after one death and one restart among three workers. Counting an overdue commit as a stall refuses a fork during the timeout of a suspended worker. Leaving drained or forgotten workers out of the count lets two halves fork, as [draining.md](draining.md) explains.
 
 **Cost.** Half of the workers, such as one of two sites, need `--force`, also after `farpipe forget`. After a restart of the whole cluster, a dead machine makes `--fork-at` necessary for 24 hours. A killed command can block forks for 60 s. A majority can still be behind a faster minority that is cut off.
 

@@ -324,11 +324,9 @@ StatusReport Worker::GetStatus(bool polls_leaders) {
 
 RosterReport Worker::CreateRosterReport() {
   if (!runner_) return {};
-  const StatusReport status = GetStatus(/*polls_leaders=*/false);
-  const std::string& phase = status.run.phase;
+  const std::string phase = runner_->GetNodeForInput().GetStatus(/*polls_leaders=*/false).phase;
   RosterReport report = runner_->node().CreateRosterReport();
-  report.is_advancing =
-      phase != kStartingPhase && phase != "stalled" && phase != kPausedState && !status.is_overdue;
+  report.is_advancing = phase != kStartingPhase && phase != "stalled" && phase != kPausedState;
   for (KnownWorker& worker : report.workers) {
     worker.was_met |= options_.adopted_run.met_workers.contains(worker.name);
   }

@@ -25,7 +25,7 @@ def start_group(run):
 
 def wait_for_training(group, names):
     def reaches_only_names(status):
-        return status["phase"] == "training" and not status["is_overdue"] and set(names) == {
+        return status["phase"] == "training" and set(names) == {
             worker["name"] for worker in status["workers"] if worker["state"] != "unreachable"}
 
     for name in names:
