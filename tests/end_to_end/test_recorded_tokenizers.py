@@ -60,9 +60,9 @@ def flip_bit(path):
     path.write_bytes(content)
 
 
-def finish_run(group, name):
+def finish_run(group, name, *fork_options):
     """Ends the run a few steps later, and returns the exit statuses."""
-    group.fork(name, {"training.steps": len(group.read_commits(name)) + 300})
+    group.fork(name, {"training.steps": len(group.read_commits(name)) + 300}, *fork_options)
     statuses = set(group.wait_for_exit())
     assert "The final step is in each of the sites east, west." in group.read_log(name)
     return statuses
@@ -111,7 +111,8 @@ def test_template_outlasts_every_machine(run, group, text, chats):
         group.wait_for_step(name, len(group.read_commits("a")) + 10)
         wait_until(lambda: find_chat_object(group.get_directory(name)), f"{name} has the template")
     group.kill("a", "b")
-    assert finish_run(group, "c") <= {0, 5}  # The first snapshots may have left with a and b.
+    # The first snapshots may have left with a and b, which were half of the workers.
+    assert finish_run(group, "c", "--force") <= {0, 5}
     for name in "cd":
         assert describe_export(run, group.get_directory(name)) == CHAT_EXPORT
 
