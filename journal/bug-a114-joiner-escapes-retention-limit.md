@@ -12,4 +12,6 @@ peers, so the limit of A21 holds for no joiner.
 **Fix.** A hello carries its worker's retention. A joiner above the limit adopts a run only from a peer that retains as much, as the peers of a replacement
 do (A100). It exits after running peers have refused it for 3 s.
 
+A joiner within the limit could still keep a run from finishing, or leave its snapshots incomplete. [M413](bug-m413-mixed-retention.md) fixes that.
+
 **Test.** `test_empty_worker_is_refused_more_snapshots_than_its_peers_retain`.

@@ -31,6 +31,8 @@ class ArchiveWriter {
   // Returns whether it did one. Throws Error, and IncompatibilityError for another run's archive.
   bool RunRound(const LocalContents& local);
 
+  void SetPolicy(const RetentionPolicy& policy) { options_.source.policy = policy; }
+
   // These describe the listing of the last round.
   bool has_record() const { return has_record_; }
   // Whether it has the newest snapshot, the permanent steps and the inputs, and this worker has
@@ -73,7 +75,7 @@ class ArchiveWriter {
   bool RunTask(const Task& task);
 
   ArchiveReader archive_;
-  const ArchiveWriterOptions options_;
+  ArchiveWriterOptions options_;
   TaskClaims claims_{archive_, options_.owner, options_.claim_timeout};
   bool has_record_ = false;
   bool is_current_ = false;

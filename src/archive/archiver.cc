@@ -109,7 +109,7 @@ class Archiver::Implementation {
   }
 
   bool OnCommit(Step step) {
-    const Step snapshot_step = FindLastSnapshot(options_.source.policy, step);
+    const Step snapshot_step = FindLastSnapshot(GetPolicy(), step);
     const std::lock_guard lock(mutex_);
     if (snapshot_step <= status_.snapshot_step) return false;
     status_.snapshot_step = snapshot_step;
@@ -120,6 +120,11 @@ class Archiver::Implementation {
     ++request_count_;
     changed_.notify_all();
     return true;
+  }
+
+  void SetPeerRules(const std::set<RetentionRule>& rules) {
+    const std::lock_guard lock(mutex_);
+    peer_rules_ = rules;
   }
 
   void SetMaxBytesPerSecond(double rate) {
@@ -157,13 +162,21 @@ class Archiver::Implementation {
   }
 
  private:
+  RetentionPolicy GetPolicy() const {
+    const std::lock_guard lock(mutex_);
+    return options_.source.policy.AddRules(peer_rules_);
+  }
+
   // Requires the lock.
   bool HasFinished() const { return status_.snapshot_step == options_.source.policy.final_step; }
 
   // Returns whether to continue at once.
   bool UpdateArchive(uint64_t request_count) try {
     writer_.claims().RenewClaims();
-    LocalContents local = ReadLocalContents(options_.source);
+    ArchiveSource source = options_.source;
+    source.policy = GetPolicy();
+    writer_.SetPolicy(source.policy);
+    LocalContents local = ReadLocalContents(source);
     const bool has_changed = local != local_ || request_count != seen_request_count_;
     seen_request_count_ = request_count;
     local_ = std::move(local);
@@ -322,6 +335,7 @@ class Archiver::Implementation {
   std::condition_variable changed_;
   ArchiveStatus status_;
   std::map<Step, Clock::time_point> snapshot_times_;  // Of their commits, until they are archived.
+  std::set<RetentionRule> peer_rules_;
   std::set<Step> needed_steps_;
   double max_bytes_per_second_ = 0;
   uint64_t request_count_ = 0;  // Counts the snapshots of OnCommit.
@@ -345,6 +359,10 @@ Archiver::Archiver(ArchiverOptions options)
 Archiver::~Archiver() { implementation_->Cancel(); }
 
 bool Archiver::OnCommit(Step step) { return implementation_->OnCommit(step); }
+
+void Archiver::SetPeerRules(const std::set<RetentionRule>& rules) {
+  implementation_->SetPeerRules(rules);
+}
 
 void Archiver::SetMaxBytesPerSecond(double rate) { implementation_->SetMaxBytesPerSecond(rate); }
 

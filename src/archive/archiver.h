@@ -30,6 +30,8 @@ class Archiver {
 
   // Returns whether `step` has reached a new snapshot. From the final step on, nothing is paced.
   bool OnCommit(Step step);
+  // All workers must upload the same snapshots. See RetentionPolicy::peer_rules.
+  void SetPeerRules(const std::set<RetentionRule>& rules);
   // 0 is no limit.
   void SetMaxBytesPerSecond(double rate);
   // Whether retention must keep the local checkpoints of `step` for now.

@@ -14,7 +14,7 @@ StoreReader ArchiveSource::CreateReader(int run_index) const {
 Step FindLastSnapshot(const RetentionPolicy& policy, Step step) {
   if (step >= policy.final_step) return policy.final_step;
   const auto next_origin = policy.origin_steps.upper_bound(step);
-  return std::max(step - step.value() % policy.snapshot_every,
+  return std::max(policy.FindPeriodicSnapshot(step),
                   next_origin != policy.origin_steps.begin() ? *std::prev(next_origin) : Step(0));
 }
 

@@ -18,6 +18,7 @@
 #include "monitor/monitor.h"
 #include "stage/run_inputs.h"
 #include "stage/stage_engine.h"
+#include "store/finished_retention.h"
 #include "store/retention_files.h"
 #include "store/store_reader.h"
 #include "store/stored_record.h"
@@ -160,6 +161,10 @@ int LaunchRun(LaunchOptions options) {
     report.WriteSummary(nlohmann::json::object());
     LogToStdout("The run is already finished, at step {}.", report.GetLastStep());
     FinishArchive(output.config(), output.runs(), output.path(), /*uploads=*/true);
+    const Config& config = output.config();
+    DeleteReleasedCheckpoints(
+        output.path(), config.history,
+        CreateRetentionPolicy(config.runtime, config.definition, config.history));
     return 0;
   }
   if (options.config.history.empty() &&

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <chrono>
+#include <map>
 #include <optional>
 #include <set>
 #include <string>
@@ -91,8 +92,18 @@ struct Context {
   Time other_site_contact_time = Time::min();  // When a second site was last reachable.
   // A second site was reachable just now, or a known address has not been tried for long enough.
   bool expects_other_site = false;
-  RetentionPolicy retention =
+  const RetentionPolicy own_retention =
       CreateRetentionPolicy(options.settings, *options.definition, options.history);
+  const RetentionRule default_rule =
+      CreateRetentionPolicy(RuntimeSettings(), *options.definition, options.history).GetRule();
+  // These four are maintained by PolicyMerger.
+  RetentionPolicy retention = own_retention;            // Of all workers together.
+  std::map<WorkerName, RetentionRule> differing_rules;  // From that of `own_retention`. Stored.
+  std::set<RetentionRule> absent_rules;                 // Those of them whose workers are away.
+  // What `retention` was before it lost a rule, whose worker may be about to pin its steps.
+  std::optional<RetentionPolicy> retired_retention;
+  // The run has finished with all its copies, so only what `retention` and the pins keep is needed.
+  bool has_safe_end = false;
   PinTable pins{options.history};
   std::set<Step> planned_pin_steps;  // Kept until PolicyAdopter has decided on their pins.
   // The newest abandoned steps on its disk that stay only because no fork has listed them.

@@ -144,6 +144,10 @@ const std::map<Stage, StageCounters>& Node::GetStageCounters() const {
 
 const TrafficCounters& Node::GetSentBytes() const { return implementation_->overlay.sent_bytes(); }
 
+const std::set<RetentionRule>& Node::GetPeerRules() const {
+  return implementation_->context.retention.peer_rules;
+}
+
 Step Node::GetCommittedStep() const { return implementation_->ledger.GetCommittedStep(); }
 
 std::vector<CommitRecord> Node::GetCommitsAfter(Step step) const {

@@ -20,6 +20,7 @@ namespace farpipe {
 
 struct MemorySizes;
 class Dataset;
+struct RetentionRule;
 struct RelayedQuery;
 class SharedFiles;
 struct RunDefinition;
@@ -132,6 +133,8 @@ class Node {
   void SetRelayedQueryHandler(std::function<void(const WorkerName&, const RelayedQuery&)> handler);
   // Stores and spreads `pins`. No deletion that begins after this call affects their steps.
   void AddPins(const PinSet& pins);
+  // See RetentionPolicy::peer_rules.
+  const std::set<RetentionRule>& GetPeerRules() const;
   // Raises NodeOptions::max_stage_count, after disk space has been freed.
   void RaiseMaxStageCount(int count);
   // For a node that started without NodeOptions::dataset. `error` says why `dataset` is null.

@@ -295,6 +295,12 @@ void Node::Implementation::ApplyExclusions() {
   overlay.SetExcluded(excluded);
 }
 
+// What expires depends on the end of this worker's log.
+bool Node::Implementation::IsDeleting() const {
+  return disk.GetError().empty() &&
+         (ledger.IsAppending() || abandoned_runs.IsBusy() || checkpoint_manager.IsDeleting());
+}
+
 Time Node::Implementation::RunRound() {
   may_have_computed |= std::ranges::any_of(replicas.replicas(), [](const auto& entry) {
     return entry.second.highest_held_step().has_value();
@@ -313,6 +319,7 @@ Time Node::Implementation::RunRound() {
                               ? std::string(kPausedDiskError)
                               : disk.GetError());
   const Time overlay_time = overlay.UpdateSessions();
+  if (policy_merger.UpdatePolicy()) MarkAllChanged();
   sites.ObserveMembers();
   takeover_timer.ObserveStages();
   if (std::exchange(membership_version, membership.GetVersion()) != membership.GetVersion()) {
@@ -358,7 +365,9 @@ Time Node::Implementation::ProcessInputs(Time now) {
   finish.UpdateFinishedState();
   termination.UpdateTermination(ledger.IsAppending() || pins.IsBusy() || abandoned_runs.IsBusy() ||
                                     checkpoint_manager.IsBusy() || metadata.IsSaving(),
-                                disk.IsHung());
+                                disk.IsHung(), std::bind_front(&Implementation::IsDeleting, this));
+  needs_reconcile |=
+      std::exchange(context.has_safe_end, termination.HasSafeEnd()) != termination.HasSafeEnd();
   if (auto outcome = drainer.UpdateDrain(termination.IsShuttingDown() || context.is_finished)) {
     termination.EndLocally(*std::move(outcome));
   }

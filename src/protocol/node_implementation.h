@@ -15,6 +15,7 @@
 #include "protocol/storage/node_metadata.h"
 #include "protocol/storage/pin_replicator.h"
 #include "protocol/storage/policy_adopter.h"
+#include "protocol/storage/policy_merger.h"
 #include "protocol/termination.h"
 
 namespace farpipe {
@@ -44,6 +45,8 @@ struct Node::Implementation {
   void AdvanceLeaders();
   // Returns the time at which the coordinator, if it is this worker, has more to do.
   Time AdvanceCoordinator();
+  // Whether a working disk has deletions left.
+  bool IsDeleting() const;
   // Returns the time at which the overlay has more to do.
   Time RunRound();
   Time ProcessInputs(Time now);
@@ -66,6 +69,7 @@ struct Node::Implementation {
   ReplicaSet replicas{context, overlay, disk, ledger, checkpoint_manager, shared_files, inboxes};
   LeaderReporter reporter{context, overlay, disk, ledger, checkpoint_manager, replicas};
   StatusService status{context, overlay, disk, ledger, invalidations, inboxes};
+  PolicyMerger policy_merger{context, membership, status.roster()};
   TakeoverTimer takeover_timer{context, membership, ledger, status.roster()};
   SiteTracker sites{context, overlay, disk, ledger, status.roster()};
   NodeMetadata metadata{

@@ -298,7 +298,8 @@ RunStatus StatusService::GetStatus(bool polls_leaders) {
   }
   for (const Step step : abandoned_pins.lost_steps) status.lost_abandoned_pins.insert(step.value());
   for (const WorkerInfo* worker : members) {
-    status.unlisted_steps.insert(worker->unlisted_steps.begin(), worker->unlisted_steps.end());
+    const std::set<StepId>& steps = worker->GetRetentionReport().unlisted_steps;
+    status.unlisted_steps.insert(steps.begin(), steps.end());
   }
   status.unaudited_exclusions = DescribeRollbacks(context_, invalidations_, ledger_);
   AddSilentWorkers(status);

@@ -78,7 +78,13 @@ bool Termination::AwaitsConfirmation() const {
   });
 }
 
-void Termination::UpdateTermination(bool is_writing, bool is_disk_hung) {
+bool Termination::HasSafeEnd() const {
+  return pending_outcome_ && pending_outcome_->kind == NodeOutcome::Kind::kFinished &&
+         !pending_outcome_->is_unmirrored;
+}
+
+void Termination::UpdateTermination(bool is_writing, bool is_disk_hung,
+                                    const std::function<bool()>& is_deleting) {
   if (!start_time_) start_time_ = context_.now;
   linger_start_time_ = std::max(linger_start_time_, finish_.neighbor_fetch_time());
   if (pending_outcome_ && pending_outcome_->kind == NodeOutcome::Kind::kFinished) {
@@ -91,7 +97,7 @@ void Termination::UpdateTermination(bool is_writing, bool is_disk_hung) {
   }
   if (!pending_outcome_) return WarnOfPossibleEnd();
   if (pending_outcome_->kind == NodeOutcome::Kind::kFinished && !shutdown_ &&
-      !context_.is_draining && context_.options.is_archiving()) {
+      !context_.is_draining && (context_.options.is_archiving() || is_deleting())) {
     return;
   }
   // A slow disk gets the time to log what a stop has reported, but not the commits of a later

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <optional>
 #include <string>
 
@@ -30,7 +31,11 @@ class Termination {
   void FailLocally(const std::string& error) { outcome_ = {NodeOutcome::Kind::kFailed, error}; }
 
   // `is_writing`: a disk job is in progress. Call it after FinishTracker::UpdateFinishedState.
-  void UpdateTermination(bool is_writing, bool is_disk_hung);
+  // A finished node waits while `is_deleting`, because no later commit would free that space.
+  void UpdateTermination(bool is_writing, bool is_disk_hung,
+                         const std::function<bool()>& is_deleting);
+  // See Context::has_safe_end.
+  bool HasSafeEnd() const;
   const std::optional<NodeOutcome>& outcome() const { return outcome_; }
 
  private:

@@ -36,6 +36,7 @@ struct Machine {
   std::function<void(const JobLabel&)> before_task;  // See Host::InterceptJob.
   bool has_hung_compute = false;                     // No compute job ends while it is set.
   std::function<size_t()> measure_memory;            // See Host::MeasureMemoryBytes. May be null.
+  std::optional<RuntimeSettings> settings;           // If set, they replace those of the scenario.
   FakeFileSystem disk;
   std::shared_ptr<SharedFiles> shared_files;  // See NodeOptions. May be null.
   std::string physical_machine;               // See NodeOptions::machine.

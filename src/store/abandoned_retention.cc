@@ -47,9 +47,8 @@ int FindAbandoningRun(const RunHistory& history, StepId id) {
 }
 
 StepId FindSafeSnapshot(const RunHistory& history, const RetentionPolicy& policy, Step safe_step) {
-  const Step snapshot_step = safe_step >= policy.final_step
-                                 ? policy.final_step
-                                 : safe_step - safe_step.value() % policy.snapshot_every;
+  const Step snapshot_step =
+      safe_step >= policy.final_step ? policy.final_step : policy.FindPeriodicSnapshot(safe_step);
   return IdentifyStep(history, GetCurrentRunIndex(history), snapshot_step);
 }
 
@@ -86,7 +85,7 @@ AbandonedFiles ListAbandonedFiles(const StoreReader& reader, const RunHistory& h
   return files;
 }
 
-void DeleteAbandonedFiles(FileSystem& file_system, const std::vector<CheckpointFile>& files) {
+void DeleteCheckpointFiles(FileSystem& file_system, const std::vector<CheckpointFile>& files) {
   std::set<std::filesystem::path> directories;
   for (const CheckpointFile& file : files) {
     file_system.RemoveFile(file.path);
@@ -96,6 +95,17 @@ void DeleteAbandonedFiles(FileSystem& file_system, const std::vector<CheckpointF
     // The user may have removed the whole directory.
     if (file_system.Exists(directory)) file_system.SyncDirectory(directory);
   }
+}
+
+void DeleteExpiredAbandonedFiles(const StoreReader& reader, const RunHistory& history,
+                                 const PinSet& pins, StepId snapshot) {
+  std::vector<CheckpointFile> files =
+      ListAbandonedFiles(reader, history, pins, snapshot).expired_files;
+  const std::set<StepId> pinned_steps = ListKeptSteps(pins, history);
+  std::erase_if(files, [&](const CheckpointFile& file) {
+    return pinned_steps.contains({file.run_index, file.step});
+  });
+  DeleteCheckpointFiles(reader.file_system(), files);
 }
 
 std::set<StepId> ListUnloggedSteps(const PinInventory& inventory) {

@@ -39,7 +39,10 @@ struct AbandonedFiles {
 AbandonedFiles ListAbandonedFiles(const StoreReader& reader, const RunHistory& history,
                                   const PinSet& pins, StepId snapshot);
 // Durable. Throws Error.
-void DeleteAbandonedFiles(FileSystem& file_system, const std::vector<CheckpointFile>& files);
+void DeleteCheckpointFiles(FileSystem& file_system, const std::vector<CheckpointFile>& files);
+// Does both, except for the pinned steps.
+void DeleteExpiredAbandonedFiles(const StoreReader& reader, const RunHistory& history,
+                                 const PinSet& pins, StepId snapshot);
 
 // Returns the stored steps of the current lineage that follow its last commit, and that a fork must
 // not take for the leftovers of a crash: those that are too far ahead, so that the commit log must

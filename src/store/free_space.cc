@@ -56,7 +56,7 @@ void CheckFreeSpace(FileSystem& file_system, const std::filesystem::path& direct
                             (kept_bytes >> 20) + 1);
   throw Error(
       "{} needs {} MiB of disk space, but {} MiB are available; free some, or lower "
-      "checkpoint.history_mib, checkpoint.keep_last or checkpoint.keep_snapshots{}",
+      "checkpoint.history_mib, checkpoint.keep_last or checkpoint.keep_snapshots on every worker{}",
       directory.string(), (required_bytes >> 20) + 1, available_bytes >> 20, kept_steps);
 }
 

@@ -36,8 +36,7 @@ std::optional<RetentionPolicy> ParsePolicy(const std::string& text) {
 }
 
 bool KeepsEverySnapshot(const RetentionPolicy& policy, const RetentionPolicy& previous) {
-  // The count follows the size of a state, which any fork changes. No history is longer than this.
-  constexpr int64_t kMaxHistoryCount = 2 * 64 + 1;
+  // The count follows the size of a state, which any fork changes.
   return policy.snapshot_every == previous.snapshot_every &&
          policy.keep_snapshots >= previous.keep_snapshots &&
          policy.max_history_count >= std::min(previous.max_history_count, kMaxHistoryCount);

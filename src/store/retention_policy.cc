@@ -1,8 +1,10 @@
 #include "store/retention_policy.h"
 
 #include <algorithm>
+#include <array>
 #include <bit>
 #include <numeric>
+#include <span>
 
 #include "config/run_definition.h"
 #include "config/runtime_settings.h"
@@ -32,18 +34,33 @@ int64_t DeriveCommitInterval(const RunDefinition& definition, uint64_t state_siz
   return 100;
 }
 
-int64_t CountMultiples(int64_t divisor, Step after_step, Step last_step) {
-  return last_step.value() / divisor - after_step.value() / divisor;
+// Counts the numbers in (`after`, `last`] that are a multiple of `factor` and of any of `divisors`.
+int64_t CountMultiples(std::span<const int64_t> divisors, int64_t factor, int64_t after,
+                       int64_t last) {
+  int64_t count = 0;
+  for (size_t index = 0; index < divisors.size(); ++index) {
+    const int64_t multiplier = divisors[index] / std::gcd(factor, divisors[index]);
+    if (multiplier > std::max(after, last) / factor) continue;
+    const int64_t multiple = factor * multiplier;
+    count += last / multiple - after / multiple -
+             CountMultiples(divisors.first(index), multiple, after, last);
+  }
+  return count;
 }
 
 // The final step is a checkpoint step whatever its number.
 int64_t CountCheckpointsBetween(const RetentionPolicy& policy, Step after_step, Step last_step) {
-  const Step end_step = std::min(last_step, policy.final_step - 1);
-  return CountMultiples(policy.commit_every, after_step, end_step) +
-         CountMultiples(policy.snapshot_every, after_step, end_step) -
-         CountMultiples(std::lcm(policy.commit_every, policy.snapshot_every), after_step,
-                        end_step) +
-         (last_step >= policy.final_step ? 1 : 0);
+  const int64_t end = std::min(last_step, policy.final_step - 1).value();
+  const int64_t final_count = last_step >= policy.final_step ? 1 : 0;
+  if (policy.peer_rules.empty()) {  // Without an allocation, for the scans of all checkpoints.
+    return CountMultiples(std::array{policy.commit_every, policy.snapshot_every}, 1,
+                          after_step.value(), end) +
+           final_count;
+  }
+  std::vector<int64_t> intervals = {policy.commit_every};
+  std::ranges::copy_if(policy.ListSnapshotIntervals(), std::back_inserter(intervals),
+                       [&](int64_t interval) { return interval % policy.commit_every != 0; });
+  return CountMultiples(intervals, 1, after_step.value(), end) + final_count;
 }
 
 int CountLevels(int64_t snapshot_count) {
@@ -62,7 +79,46 @@ bool IsInHistory(int64_t index, int64_t newest_index, int64_t slot_count) {
   return newer_count < count_per_level && level_count - level < slot_count;
 }
 
+// `rule` is a RetentionRule, or a RetentionPolicy without its `peer_rules`.
+bool RetainsSnapshot(const auto& rule, Step step, Step commit_step) {
+  if (step.value() % rule.snapshot_every != 0) return false;
+  const int64_t index = step.value() / rule.snapshot_every;
+  const int64_t newest_index = commit_step.value() / rule.snapshot_every;
+  return newest_index - index < rule.keep_snapshots ||
+         IsInHistory(index, newest_index, rule.max_history_count);
+}
+
 }  // namespace
+
+RetentionRule RetentionPolicy::GetRule() const {
+  return {commit_every, keep_last, snapshot_every, keep_snapshots,
+          std::min(max_history_count, kMaxHistoryCount)};
+}
+
+RetentionPolicy RetentionPolicy::AddRules(std::set<RetentionRule> rules) const {
+  RetentionPolicy policy = *this;
+  std::erase_if(rules,
+                [&](const RetentionRule& rule) { return !rule.IsValid() || rule == GetRule(); });
+  for (const RetentionRule& rule : rules) {
+    policy.commit_every = std::min(policy.commit_every, rule.commit_every);
+    policy.keep_last = std::max(policy.keep_last, rule.keep_last);
+  }
+  policy.peer_rules = std::move(rules);
+  return policy;
+}
+
+std::set<int64_t> RetentionPolicy::ListSnapshotIntervals() const {
+  std::set<int64_t> intervals = {snapshot_every};
+  for (const RetentionRule& rule : peer_rules) intervals.insert(rule.snapshot_every);
+  return intervals;
+}
+
+Step RetentionPolicy::FindPeriodicSnapshot(Step step) const {
+  int64_t age = step.value() % snapshot_every;
+  for (const RetentionRule& rule : peer_rules)
+    age = std::min(age, step.value() % rule.snapshot_every);
+  return step - age;
+}
 
 bool RetentionPolicy::IsCheckpointStep(Step step) const {
   return step.value() % commit_every == 0 || IsSnapshotStep(step) ||
@@ -71,16 +127,16 @@ bool RetentionPolicy::IsCheckpointStep(Step step) const {
 
 bool RetentionPolicy::IsSnapshotStep(Step step) const {
   return step > Step(0) &&
-         (step.value() % snapshot_every == 0 || step == final_step || origin_steps.contains(step));
+         (FindPeriodicSnapshot(step) == step || step == final_step || origin_steps.contains(step));
 }
 
 bool RetentionPolicy::IsRetainedSnapshot(Step step, Step commit_step) const {
   if (!IsSnapshotStep(step)) return false;
   if (step >= commit_step || origin_steps.contains(step)) return true;
-  const int64_t index = step.value() / snapshot_every;
-  const int64_t newest_index = commit_step.value() / snapshot_every;
-  return newest_index - index < keep_snapshots ||
-         IsInHistory(index, newest_index, max_history_count);
+  return RetainsSnapshot(*this, step, commit_step) ||
+         std::ranges::any_of(peer_rules, [&](const RetentionRule& rule) {
+           return RetainsSnapshot(rule, step, commit_step);
+         });
 }
 
 bool RetentionPolicy::IsRetained(Step step, Step commit_step) const {

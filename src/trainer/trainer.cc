@@ -125,6 +125,7 @@ class Trainer {
     }
     StartUploads();
     RunSteps();
+    DeleteExpiredCheckpoints();  // A finished run makes no commit after `pin --remove`.
     report_.WriteSummary({{"boundaries", DescribeTraffic()}});
     if (!retention_.stop_step) return FinishUploads();
     LogToStdout("Stopped after step {}. Run the same command again to resume.", committed_step_);
@@ -448,21 +449,10 @@ class Trainer {
       for (const auto& checkpoint : step.second) store_.DeleteCheckpoint(checkpoint.second);
       return true;
     });
-    DeleteAbandonedCheckpoints();
-  }
-
-  void DeleteAbandonedCheckpoints() {
-    const RunHistory& history = config_.history;
-    if (history.size() < 2) return;
-    const PinSet pins = store_.GetRetentionFiles().ReadPins();
-    const StepId snapshot = FindSafeSnapshot(history, retention_, committed_step_);
-    std::vector<CheckpointFile> files =
-        ListAbandonedFiles(store_.reader(), history, pins, snapshot).expired_files;
-    const std::set<StepId> pinned_steps = ListKeptSteps(pins, history);
-    std::erase_if(files, [&](const CheckpointFile& file) {
-      return pinned_steps.contains({file.run_index, file.step});
-    });
-    DeleteAbandonedFiles(GetPosixFileSystem(), files);
+    if (config_.history.size() < 2) return;
+    DeleteExpiredAbandonedFiles(store_.reader(), config_.history,
+                                store_.GetRetentionFiles().ReadPins(),
+                                FindSafeSnapshot(config_.history, retention_, committed_step_));
   }
 
   Step GetFinalStep() const { return Step(config_.definition.training.steps); }

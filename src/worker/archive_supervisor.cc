@@ -60,6 +60,7 @@ Task<> ArchiveSupervisor::WatchNode(NodeRunner& runner) {
   SpawnTask(services_.io_context.get_executor(), FollowArchivedForks());
   SpawnTask(services_.io_context.get_executor(), ShortenReplays(runner));
   for (; !services_.exit.HasBegun(); co_await SleepFor(kWatchInterval)) {
+    archiver_->SetPeerRules(runner.node().GetPeerRules());
     if (archiver_->OnCommit(runner.node().GetCommittedStep())) {
       LimitUploadRate(runner.GetNodeForInput().GetStatus(/*polls_leaders=*/false));
     }

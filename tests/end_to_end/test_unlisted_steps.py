@@ -79,3 +79,26 @@ def test_fork_through_a_stale_majority_can_be_undone(run):
     group.fork("a", {"training.steps": last_step + 5}, "--fork-at", last_step, "--run", 0)
     directories = [group.get_directory(name) for name in current_stages]
     assert evaluate(*directories, "--step", last_step)["digest"] == commit["digest"]
+
+
+def test_live_rollback_names_every_commit_and_keeps_what_it_lists(run):
+    stages = {"a": 0, "b": 1}
+    group = FixedAddressGroup(run, {**ENDLESS_RUN, **FIXED_STAGES,
+                                    "checkpoint.snapshot_every": 100000}, names="ab")
+    group.start_workers(stages)
+    group.wait_for_step("a", 1)
+    group.fork("a", {"optimizer.learning_rate": 0.002})
+    origin_step = group.read_status("a")["forks"][-1]["step"]
+    for name in stages:
+        group.wait_for_step(name, origin_step + 5, run_count=2)
+
+    output = check_success(group.query("fork", "a", "--fork-at", origin_step,
+                                       "--set=optimizer.learning_rate=0.001")).stdout
+    listed_steps = re.search(r"--run 1 --step (\S+)", output)[1]
+    check_success(group.query("pin", "a", "--run", 1, "--step", listed_steps))
+    named_steps = re.findall(r"step ([\d,]+) of run 1|--run 1 --step (\S+)|steps \d+ to (\d+)",
+                             output)
+    last_step = max(int(step) for groups in named_steps for step in "".join(groups).split(","))
+    stored_steps = re.findall(r"step (\d+) before a rollback: .* in run 1",
+                              list_pins(group.get_directory("a")))
+    assert max(map(int, stored_steps)) <= last_step

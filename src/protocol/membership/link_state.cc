@@ -21,6 +21,16 @@ constexpr Duration kBatchingPerWorker = std::chrono::microseconds(250);
 // worker.
 constexpr Duration kPublicationDelayPerWorker = milliseconds(4);
 
+std::vector<RetentionReport> CreateRetentionReports(const Context& context) {
+  RetentionReport report{.absent_rules = context.absent_rules,
+                         .unlisted_steps = context.unlisted_steps};
+  if (const RetentionRule rule = context.own_retention.GetRule(); rule != context.default_rule) {
+    report.rule = rule;
+  }
+  if (report == RetentionReport()) return {};
+  return {std::move(report)};
+}
+
 }  // namespace
 
 LinkState::LinkState(Context& context, Membership& membership, Router& router)
@@ -40,6 +50,7 @@ LinkState::LinkState(Context& context, Membership& membership, Router& router)
                       context.options.dataset ? context.options.dataset->train_token_count() : 0,
                   .is_paused = context.options.is_paused} {
   own_record_.machine_id = context.GetMachineId();
+  own_record_.retention_reports = CreateRetentionReports(context);
   PublishOwnRecord();
   membership_.Recompute(excluded_, context.now);
 }
@@ -140,6 +151,7 @@ void LinkState::SendReachableRecords(const WorkerName& peer) {
 }
 
 void LinkState::SetOwnCondition(bool ready, const std::string& disk_error) {
+  const std::vector<RetentionReport> retention_reports = CreateRetentionReports(context_);
   const std::set<Stage>& stages = context_.hosted_stages;
   const auto& dataset = context_.options.dataset;
   if (own_record_.ready == ready && own_record_.disk_error == disk_error &&
@@ -149,7 +161,7 @@ void LinkState::SetOwnCondition(bool ready, const std::string& disk_error) {
       own_record_.is_crash_looping == context_.IsCrashLooping() &&
       own_record_.is_lagging == context_.is_lagging &&
       own_record_.is_reserve == context_.is_reserve &&
-      std::ranges::equal(context_.unlisted_steps, own_record_.unlisted_steps) &&
+      own_record_.retention_reports == retention_reports &&
       own_record_.is_draining == context_.is_draining &&
       own_record_.evidence_version == context_.evidence_version &&
       own_record_.job_failure == context_.job_failure &&
@@ -172,7 +184,7 @@ void LinkState::SetOwnCondition(bool ready, const std::string& disk_error) {
   own_record_.is_crash_looping = context_.IsCrashLooping();
   own_record_.is_lagging = context_.is_lagging;
   own_record_.is_reserve = context_.is_reserve;
-  own_record_.unlisted_steps.assign(context_.unlisted_steps.begin(), context_.unlisted_steps.end());
+  own_record_.retention_reports = retention_reports;
   own_record_.is_draining = context_.is_draining;
   own_record_.evidence_version = context_.evidence_version;
   own_record_.job_failure = context_.job_failure;

@@ -12,6 +12,7 @@
 #include "protocol/host.h"
 #include "protocol/messages/message_fields.h"
 #include "protocol/messages/shared_files.h"
+#include "store/retention_rule.h"
 
 namespace farpipe {
 
@@ -51,6 +52,14 @@ using UnauditedSteps = std::map<MachineId, std::map<int, Step>>;
 // WorkerInfo::disk_error of a paused worker whose disk works. No commit waits for such a disk.
 inline constexpr std::string_view kPausedDiskError = "it is paused";
 
+// How one worker's retention differs from the default.
+struct RetentionReport {
+  std::optional<RetentionRule> rule;     // Its own, unless that is Context::default_rule.
+  std::set<RetentionRule> absent_rules;  // See Context::absent_rules.
+  std::set<StepId> unlisted_steps;       // See Context::unlisted_steps.
+  FARPIPE_MESSAGE(RetentionReport, rule, absent_rules, unlisted_steps)
+};
+
 // What every worker knows about each worker. Each stores all of them, so the fields avoid padding.
 struct WorkerInfo {
   WorkerName name;
@@ -71,10 +80,11 @@ struct WorkerInfo {
   int64_t train_token_count = 0;                // Of its data; 0 without data.
   MachineId machine_id = kUnsharedMachine;
   std::optional<JobFailure> job_failure;
-  std::string data_error;              // See Context::data_error.
-  SharedFileList shared_files;         // On its disk.
-  std::vector<Stage> standby_stages;   // See Context::standby_stages.
-  std::vector<StepId> unlisted_steps;  // See Context::unlisted_steps.
+  std::string data_error;             // See Context::data_error.
+  SharedFileList shared_files;        // On its disk.
+  std::vector<Stage> standby_stages;  // See Context::standby_stages.
+  // At most one, and none if it would be empty, which saves its size in most records.
+  std::vector<RetentionReport> retention_reports;
   uint32_t evidence_version = 0;       // See Context::evidence_version.
   bool has_slow_network = false;       // See NetworkProber.
   bool has_slow_cpu = false;           // See Context::has_slow_cpu.
@@ -90,8 +100,12 @@ struct WorkerInfo {
                   ready, disk_error, has_data, link_throughputs, relative_speed, boundary_creep,
                   train_token_count, machine_id, has_slow_network, has_slow_cpu, job_failure,
                   is_fetching_log, data_error, lacks_initial_weights, shared_files,
-                  is_crash_looping, standby_stages, evidence_version, unlisted_steps)
+                  is_crash_looping, standby_stages, evidence_version, retention_reports)
 
+  const RetentionReport& GetRetentionReport() const {
+    static const RetentionReport kEmptyReport;
+    return retention_reports.empty() ? kEmptyReport : retention_reports.front();
+  }
   // Such a worker gives up its stages if others can host them. See Withdrawal.
   bool DelaysCommits() const { return is_lagging || is_crash_looping; }
   // Such a worker gets a role only if no other can take them.

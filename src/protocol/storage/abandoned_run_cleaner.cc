@@ -44,7 +44,7 @@ void AbandonedRunCleaner::DeleteNextFile() {
   is_busy_ = true;
   disk_.Submit(
       [this, expired_file = *file](Store& store) -> Completion {
-        DeleteAbandonedFiles(store.reader().file_system(), {expired_file});
+        DeleteCheckpointFiles(store.reader().file_system(), {expired_file});
         return [this] { is_busy_ = false; };
       },
       std::bind_front(&AbandonedRunCleaner::OnJobFailed, this));
@@ -53,6 +53,7 @@ void AbandonedRunCleaner::DeleteNextFile() {
 
 // A run in one site has no mirror, so there it counts once no further copy is possible.
 Step AbandonedRunCleaner::FindSafeStep(const WorkerRoster& roster) const {
+  if (context_.has_safe_end) return ledger_.GetDurableStep();
   const RetentionLimits& limits = checkpoints_.limits();
   const auto is_in_other_site = [this](const RosterEntry& worker) {
     return worker.site != context_.options.site;

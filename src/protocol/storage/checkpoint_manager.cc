@@ -218,9 +218,11 @@ bool CheckpointManager::IsExpired(const CheckpointEntry& entry) const {
   const Step step = entry.info.step;
   const Step log_end = ledger_.GetDurableStep();
   if (!IsValid(entry)) return step < log_end;
-  if (context_.planned_pin_steps.contains(step)) return false;
+  if (context_.planned_pin_steps.contains(step) || context_.pins.Contains(step)) return false;
+  // The leaders may have exited before their last limits arrived.
+  if (context_.has_safe_end) return !context_.retention.IsRetained(step, log_end);
   return !IsRetainedByWorker(context_.retention, limits_, log_end, step) &&
-         !context_.pins.Contains(step) && !IsKeptSinceStart(entry.info);
+         !IsKeptSinceStart(entry.info);
 }
 
 bool CheckpointManager::IsDeletionDeferred(int run_index, Step step) const {
@@ -230,8 +232,25 @@ bool CheckpointManager::IsDeletionDeferred(int run_index, Step step) const {
 
 // An invalid checkpoint is of no commit, so no client needs it.
 bool CheckpointManager::IsDeletionDeferred(const CheckpointEntry& entry) const {
-  return IsDeletionDeferred(GetCurrentRunIndex(context_.options.history), entry.info.step) &&
+  const Step step = entry.info.step;
+  const bool may_be_pinned = context_.retired_retention && !context_.has_safe_end &&
+                             context_.retired_retention->IsRetained(step, ledger_.GetDurableStep());
+  return (may_be_pinned ||
+          IsDeletionDeferred(GetCurrentRunIndex(context_.options.history), step)) &&
          IsValid(entry);
+}
+
+bool CheckpointManager::IsDeletionDue(const Entry& entry) const {
+  return !entry.HasReads() && context_.now >= entry.retry_time && IsExpired(entry.header.entry) &&
+         !IsDeletionDeferred(entry.header.entry);
+}
+
+bool CheckpointManager::IsDeleting() const {
+  if (is_deleting_) return true;
+  // StartNextChange is not called while a compute job of an earlier epoch hangs.
+  if (!is_writing_ && context_.now > next_expiry_scan_time_ + kRefreshInterval) return false;
+  return std::ranges::any_of(table_.entries(),
+                             [this](const auto& entry) { return IsDeletionDue(entry.second); });
 }
 
 bool CheckpointManager::IsNeeded(const StateInfo& info) const {
@@ -396,7 +415,7 @@ void CheckpointManager::SubmitRemoval(std::function<void(Store&)> remove_file,
 void CheckpointManager::OnRemovalFailed(const std::optional<Entry>& entry,
                                         const std::string& error) {
   if (entry) SuspendEntry(*entry);
-  is_writing_ = false;
+  is_writing_ = is_deleting_ = false;
   disk_.ReportWriteError(error);
 }
 
@@ -423,20 +442,19 @@ bool CheckpointManager::StartDelete() {
   }
   if (context_.now < next_expiry_scan_time_) return false;
   const auto& entries = table_.entries();
-  const auto expired = std::find_if(entries.begin(), entries.end(), [&](const auto& entry) {
-    return !entry.second.HasReads() && context_.now >= entry.second.retry_time &&
-           IsExpired(entry.second.header.entry) && !IsDeletionDeferred(entry.second.header.entry);
-  });
+  const auto expired = std::find_if(entries.begin(), entries.end(),
+                                    [&](const auto& entry) { return IsDeletionDue(entry.second); });
   if (expired == entries.end()) {
     next_expiry_scan_time_ = context_.now + ComputeCheckpointScanInterval(entries.size());
     return false;
   }
   const Entry entry = table_.Extract(expired->first);
+  is_deleting_ = true;
   disk_.Submit(
       [this, entry](Store& store) -> Completion {
         store.DeleteCheckpoint(entry.header.entry.info);
         return [this, entry] {
-          is_writing_ = false;
+          is_writing_ = is_deleting_ = false;
           context_.RecordStateEvent(EventKind::kDelete, entry.header.entry.info);
         };
       },

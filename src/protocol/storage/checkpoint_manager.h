@@ -62,6 +62,8 @@ class CheckpointManager {
   // Whether an I/O error keeps a file that may be retained out of ListValid.
   bool HasUnreadableFile() const;
   bool IsBusy() const { return is_writing_ || read_job_count_ > 0; }
+  // Whether an expired checkpoint is being deleted, or waits for the change in progress.
+  bool IsDeleting() const;
   // Returns the receipts: the valid checkpoints of `stage`. A commit relies only on verified ones.
   std::vector<CheckpointEntry> ListValid(Stage stage) const;
   // The retained files of `step` whose state has not been read since the process started, or since
@@ -101,6 +103,7 @@ class CheckpointManager {
   bool IsValid(const CheckpointEntry& entry) const;
   bool IsExpired(const CheckpointEntry& entry) const;
   bool IsDeletionDeferred(const CheckpointEntry& entry) const;
+  bool IsDeletionDue(const Entry& entry) const;
   bool IsVerificationDue(const Entry& entry) const;
   bool IsKeptSinceStart(const StateInfo& info) const;
   // A disk error, or a file that has disappeared, voids the verification of committed states.
@@ -147,6 +150,7 @@ class CheckpointManager {
   std::vector<std::shared_ptr<StateWrite>> copies_;
   uint64_t file_count_ = 0;
   bool is_writing_ = false;
+  bool is_deleting_ = false;  // That change is the deletion of an expired checkpoint.
   std::deque<BlockRead> waiting_reads_;
   int read_job_count_ = 0;
 };

@@ -78,6 +78,7 @@ void NodeMetadata::OnStoreOpened(ByteSpan bytes) {
   context_.interrupted_process_count =
       std::clamp(saved_.interrupted_process_count, 0, kMinCrashLoopProcessCount);
   context_.resumed_stages = saved_.guest_stages;
+  context_.differing_rules.insert(saved_.differing_rules.begin(), saved_.differing_rules.end());
   roster_.RestoreEntries(std::exchange(saved_.roster, {}));
   overlay_.dialer().AddSeedAddresses(saved_.addresses);
 }
@@ -99,6 +100,7 @@ void NodeMetadata::SaveChanges(bool is_urgent) {
   for (const Invalidation& invalidation : invalidations_.List()) {
     contents.invalidations.push_back({invalidation.excluded, invalidation.step});
   }
+  contents.differing_rules = context_.differing_rules;
   if (context_.options.is_paused) contents.guest_stages = saved_.guest_stages;
   if (context_.options.has_home_stage) {
     contents.guest_stages = context_.resumed_stages;
@@ -107,6 +109,7 @@ void NodeMetadata::SaveChanges(bool is_urgent) {
   }
   const bool are_findings_saved =
       contents.guest_stages == saved_.guest_stages &&
+      contents.differing_rules == saved_.differing_rules &&
       contents.invalidations == saved_.invalidations && contents.suspicions == saved_.suspicions &&
       contents.interrupted_process_count == saved_.interrupted_process_count &&
       contents.hung_job_name == saved_.hung_job_name &&

@@ -62,9 +62,10 @@ class NodeMetadata {
     UnauditedSteps unaudited_steps;
     MachineId machine_key = kUnsharedMachine;  // Of the process that stored them.
     std::set<std::string> known_sites;         // Empty while the run has had only one.
+    std::map<WorkerName, RetentionRule> differing_rules;
     FARPIPE_MESSAGE(Contents, invalidations, addresses, suspicions, guest_stages, roster,
                     directory_id, legacy_unaudited_step, hung_job_name, interrupted_process_count,
-                    unaudited_steps, machine_key, known_sites)
+                    unaudited_steps, machine_key, known_sites, differing_rules)
   };
 
   // Omits the addresses, also in the roster, if they were stored under another `directory_id`.

@@ -12,7 +12,7 @@ constexpr Duration kSurveyTimeout = seconds(10);
 Completion PolicyAdopter::PlanChange(Store& store, Step log_end) {
   RetentionFiles files = store.GetRetentionFiles();
   std::optional<PolicyChange> change =
-      files.PlanPolicyChange(context_.retention, store.ListCheckpointSteps(), log_end);
+      files.PlanPolicyChange(context_.own_retention, store.ListCheckpointSteps(), log_end);
   const bool is_damaged = change && !change->previous && files.HasPolicy();
   std::string write_error;
   if (change && change->pins.empty()) {

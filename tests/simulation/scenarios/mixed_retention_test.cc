@@ -1,0 +1,147 @@
+// Workers with different [checkpoint] settings, and what a finished run still has on its disks.
+
+#include <gtest/gtest.h>
+
+#include "simulation/cluster.h"
+#include "store/store_reader.h"
+#include "support/minimal_run.h"
+
+namespace farpipe::simulation {
+namespace {
+
+const RuntimeSettings kSettings{
+    .snapshot_every = 10, .keep_snapshots = 100, .rebalance_delay_ms = 0};
+
+class MixedRetentionTest : public testing::Test {
+ protected:
+  // Each of two sites has both stages. The workers of `names` get `settings`.
+  Cluster& StartCluster(const std::vector<WorkerName>& names, const RuntimeSettings& settings) {
+    Scenario scenario{.config = {.definition = *oracle_.definition, .runtime = kSettings}};
+    for (const char* name :
+         {"forward", "backward", "weight_gradient", "validation", "sum", "update", "load"}) {
+      scenario.costs.job_durations[name] = 100ms;
+    }
+    scenario.config.cluster = {
+        {{"a", 0, "east"}, {"b", 0, "west"}, {"c", 1, "east"}, {"d", 1, "west"}},
+        {{{"east", "west"}, 100, 40}}};
+    cluster_.emplace(std::move(scenario), oracle_, 1);
+    for (const WorkerName& name : names) cluster_->GetMachine(name).settings = settings;
+    cluster_->StartAllWorkers();
+    return *cluster_;
+  }
+
+  void RestartWorker(const WorkerName& name, const RuntimeSettings& settings) {
+    Machine& machine = cluster_->GetMachine(name);
+    cluster_->KillWorker(machine);
+    machine.settings = settings;
+    cluster_->StartWorker(machine);
+  }
+
+  void ExpectSafeEnd() {
+    const auto has_exited = [](const Machine* machine) { return !machine->process; };
+    ASSERT_TRUE(cluster_->RunUntil(
+        [&] { return std::ranges::all_of(cluster_->ListMachines(), has_exited); }, 900s));
+    for (const Machine* machine : cluster_->ListMachines()) {
+      EXPECT_FALSE(machine->outcome.value().is_unmirrored) << machine->outcome.value().message;
+    }
+  }
+
+  // Returns the steps of which each site has each stage.
+  std::set<int64_t> ListMirroredSteps() {
+    std::map<int64_t, std::set<std::pair<Stage, std::string>>> copies;
+    for (Machine* machine : cluster_->ListMachines()) {
+      for (const auto& [info, epoch] :
+           StoreReader(machine->disk, kStateDirectory).ListCheckpoints()) {
+        copies[info.step.value()].emplace(info.stage, machine->worker.site);
+      }
+    }
+    std::set<int64_t> steps;
+    for (const auto& [step, step_copies] : copies) {
+      if (step_copies.size() == 4) steps.insert(step);
+    }
+    return steps;
+  }
+
+  void ExpectMirroredMultiples(int64_t interval, int64_t last_step) {
+    const std::set<int64_t> steps = ListMirroredSteps();
+    for (int64_t step = interval; step <= last_step; step += interval) {
+      EXPECT_TRUE(steps.contains(step)) << "step " << step;
+    }
+  }
+
+  std::set<StepId> ListStoredSteps(const WorkerName& name) {
+    std::set<StepId> steps;
+    const StoreReader reader(cluster_->GetMachine(name).disk, kStateDirectory);
+    for (const CheckpointFile& file : reader.ListAllCheckpointFiles()) {
+      steps.insert({file.run_index, file.step});
+    }
+    return steps;
+  }
+
+  static RuntimeSettings CreateSettings(int snapshot_every) {
+    RuntimeSettings settings = kSettings;
+    settings.snapshot_every = snapshot_every;
+    return settings;
+  }
+
+  const Oracle oracle_ = ComputeOracle(
+      CreateMinimalRun(2, "scalar", {"training.steps=60", "training.microbatches=2"}));
+  std::optional<Cluster> cluster_;
+};
+
+TEST_F(MixedRetentionTest, StagesWithDifferentIntervalsKeepTheSnapshotsOfBoth) {
+  StartCluster({"c", "d"}, CreateSettings(7));
+  ExpectSafeEnd();
+  ExpectMirroredMultiples(7, 60);
+  ExpectMirroredMultiples(10, 60);
+}
+
+TEST_F(MixedRetentionTest, AWorkerWithLowerCountsTakesItsCopies) {
+  RuntimeSettings settings = kSettings;
+  settings.keep_last = settings.keep_snapshots = 1;
+  settings.history_mib = 0;
+  StartCluster({"d"}, settings);
+  ExpectSafeEnd();
+  ExpectMirroredMultiples(10, 60);
+}
+
+TEST_F(MixedRetentionTest, TheRuleOfAnAbsentWorkerOutlastsARestartOfAllOthers) {
+  Cluster& cluster = StartCluster({"d"}, CreateSettings(7));
+  cluster.RunUntilCommit(Step(16));
+  cluster.KillWorker(cluster.GetMachine("d"));
+  for (const char* name : {"a", "b", "c"}) RestartWorker(name, kSettings);
+  cluster.RunUntilCommit(Step(50));
+  cluster.StartAllWorkers();
+  ExpectSafeEnd();
+  ExpectMirroredMultiples(7, 60);
+}
+
+TEST_F(MixedRetentionTest, ARollingChangeKeepsTheEarlierSnapshotsAndEndsTheirRule) {
+  Cluster& cluster = StartCluster({}, {});
+  Step step(12);
+  for (const char* name : {"a", "b", "c", "d"}) {
+    cluster.RunUntilCommit(step);
+    RestartWorker(name, CreateSettings(25));
+    step = step + 10;
+  }
+  ExpectSafeEnd();
+  ExpectMirroredMultiples(10, 40);
+  ExpectMirroredMultiples(25, 50);
+  EXPECT_TRUE(ListMirroredSteps().contains(60));
+}
+
+TEST_F(MixedRetentionTest, ASlowDiskDeletesWhatAShortForkHasAbandonedBeforeItsWorkerExits) {
+  Cluster& cluster = StartCluster({"a", "b", "c", "d"}, CreateSettings(2));
+  cluster.RunUntilCommit(Step(50));
+  cluster.CreateFork(0, Step(4), {"training.steps=7"});
+  cluster.GetMachine("b").disk_delay = 400ms;
+  cluster.AnnounceFork(cluster.GetMachine("a"));
+  cluster.RunUntilCommit(Step(7));
+  ExpectSafeEnd();
+  for (const StepId id : cluster.GetRun(1).history.back().listed_steps) {
+    EXPECT_FALSE(ListStoredSteps("b").contains(id)) << "step " << id.step.value();
+  }
+}
+
+}  // namespace
+}  // namespace farpipe::simulation
