@@ -28,6 +28,18 @@ adopted history must be exactly the peer's.
 With 1,000 forks the handshake worked, but `fork` still failed: each inventory asks for the last commit of every run, and each such call built
 the logs of all runs, which outlasted the client's 6 s. `StoreReader` now ranks the runs in one pass, and opens a log only to read it.
 
+## Measured
+
+Single runs of two workers on three overloaded cores. Of the 1,000 forks, 233 were made by `fork`, and the rest were copies of the last record with other learning rates.
+
+| history | result |
+| --- | --- |
+| 1,000 forks, before the twin's fix | A start took 21 s. Two of four forks failed, and the others took about 60 s |
+| 1,000 forks, after it | A start took 9 s, and each of three forks 22 s |
+| 7 forks that each repeat 10 MB of paths (9,000 files) | All succeeded. The last took 42 s, and a worker had 1.4 GB |
+
+A hard limit of 20,000 descriptors prevented a run with 100,000 files, so long paths gave their size. The limit of 128 MiB was not reached in a run.
+
 **Cost.** Workers with different histories need one more round trip. A worker with an unknown long list joins the membership one fetch later.
 
 **Still grows.** Each record repeats the `[data]` paths, on disk and in memory. Every worker decodes each member's list of files. `CommitUpdate::unaudited_steps`

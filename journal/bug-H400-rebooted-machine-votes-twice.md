@@ -28,4 +28,5 @@ replacement with the same name, address and path takes its machine's suspicion a
 
 **Limit.** A machine whose workers all return with new names or empty directories after a reboot is not recognized as a suspect. A fixed `--machine` covers that.
 
-**Tests.** `tests/simulation/scenarios/reboot_test.cc`, and `simulate --rebooting-machine`.
+**Tests.** `tests/simulation/scenarios/reboot_test.cc`, whose four scenarios fail without the fix. `simulate --rebooting-machine` passed 150 seeds. Its first 16
+also pass without the fix, probably because each stage has two healthy replicas, so it mainly guards against stalls.
