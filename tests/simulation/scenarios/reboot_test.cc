@@ -4,6 +4,7 @@
 #include <gmock/gmock.h>
 
 #include "base/cpu_count.h"
+#include "protocol/context.h"
 #include "simulation/fenmark_scenario.h"
 #include "simulation/seed_runner.h"
 #include "support/minimal_run.h"
@@ -53,14 +54,10 @@ class RebootTest : public testing::Test {
     cluster_->checker().ExcuseUncommittedResults();
   }
 
-  void ExpectNoCommit() {
+  void ExpectNoMajority() {
     const Step step = cluster_->checker().GetCommitStep();
     cluster_->RunFor(600s);
     EXPECT_EQ(cluster_->checker().GetCommitStep(), step);
-  }
-
-  void ExpectNoMajority() {
-    ExpectNoCommit();
     EXPECT_THAT(healthy_->outcome.value_or(NodeOutcome()).message,
                 testing::HasSubstr("no majority"));
   }
@@ -97,21 +94,26 @@ TEST_F(RebootTest, AWorkerWithANewNameDoesNotConfirmItsOwnEarlierResult) {
   ExpectNoMajority();
 }
 
-// The neighbor is absent during the dispute, so only its machine is under suspicion.
+// The neighbor is absent during the dispute, and computes correctly, so only its machine is under
+// suspicion.
 TEST_F(RebootTest, ASuspectsMachineCommitsNothingAloneAfterAReboot) {
-  Machine& neighbor = AddFaultyWorker("wrong-1");
-  const auto faulty_definition = std::exchange(neighbor.definition, healthy_->definition);
+  Machine& neighbor = cluster_->AddMachine({"neighbor", 0, "east"});
   StartWorker(neighbor, "first boot");
   cluster_->RunUntilCommit(Step(20));
   cluster_->KillWorker(neighbor);
-  neighbor.definition = faulty_definition;
   Machine& suspect = AddFaultyWorker("wrong");
   StartDispute({&suspect});
   cluster_->RetireMachine(suspect, true);
+  // Once the work is repeated, no vote is left that would exclude the suspect.
+  ASSERT_TRUE(cluster_->RunUntil(
+      [&] { return cluster_->checker().GetEventCounts().contains(EventKind::kExclude); }, 600s));
   StartWorker(neighbor, "second boot");
-  cluster_->RunFor(3s);  // It meets "a", and learns of the suspicion.
+  cluster_->RunUntilCommit(cluster_->checker().GetCommitStep() + 3);
   cluster_->RetireMachine(*healthy_, true);
-  ExpectNoCommit();
+  const Step step = cluster_->checker().GetCommitStep();
+  ASSERT_LT(step + kMaxUncommittedSteps, oracle_.GetFinalStep());
+  cluster_->RunFor(120s);
+  EXPECT_LE(cluster_->checker().GetCommitStep(), step + kMaxUncommittedSteps);
 }
 
 TEST(RebootSeedTest, RandomRebootsOfAFaultyMachineAreSafeAndLive) {
