@@ -7,6 +7,9 @@ Found by an independent model's test: no result in 180 s for 40 sites of two mac
 **Fix.** At most 256 assignments are evaluated per order. Up to six sites have at most 243, so their proposals are unchanged.
 Returning once the search budget is spent would not suffice, because candidates that the lower bound rejects spend none.
 
-**Cost.** With more sites, the enumeration tries only some of the assignments. The local search that follows is unchanged. The search for 80 machines in 40 sites takes about 35 s of CPU time.
+**Cost.** With more sites, the enumeration tries only some of the assignments. The local search that follows is unchanged.
+
+**Limit.** For 80 machines in 40 sites, `plan` now ends after 133 s of CPU time: about 35 s in the search, and the rest in the simulation.
+The script that found the bug allows 180 s, and still exceeded that on overloaded cores.
 
 **Test.** `PlacementSearchTest.EndsWithManySites`.
