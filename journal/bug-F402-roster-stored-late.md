@@ -13,3 +13,4 @@
 **Cost.** Each worker serves nothing during one write of its metadata when a new name joins. A failed or hung disk does not hold up the run, so such a worker may still lack a member after a restart.
 
 **Test.** `StoredRosterTest.WorkerStoresAJoinerBeforeThatHasItsState`.
+The script that first showed the bug forks one of two workers in its set-up, which now needs `--force`. With that added, the stale fork was refused in 7 of 7 attempts.

@@ -86,7 +86,8 @@ def test_workers_that_have_not_joined_their_run_count_their_stored_roster(run):
         group.wait_for_status(name, lambda status: " fork " in status["waiting_for"],
                               f"{name} waits for a fork")
         if absent_names:
-            assert_refusal(group, "a", f"and {absent_names} may have a later fork", "--fork-at", step)
+            assert_refusal(group, "a", f"and {absent_names} may have a later fork",
+                           "--fork-at", step)
     # Worker a lists no workers, so the command finds the others through its roster.
     assert group.fork("a", LONGER_RUN, "--fork-at", step) == step
     for name in "abc":
