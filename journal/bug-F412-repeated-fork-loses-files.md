@@ -8,3 +8,6 @@
 and a difference is refused. See [the design](bug-F410-fork-data-from-the-record.md).
 
 **Test.** `test_a_repeated_fork_from_another_machine_keeps_the_added_files`.
+
+An independent model then showed that a client with exactly the run's files added none of the workers' new ones, and reported success (F505). The workers now match the patterns in that case too.
+A client that has only some of the new files still adds only those, as the printed counts show.

@@ -6,6 +6,8 @@
 
 **Fix.** Without `--fork-at`, a fork is refused if the archive has a later step of the run. A directory's fork lists the archive, and a cluster's fork takes its contacts' listings.
 
-**Limit.** An archive that cannot be read, or that the contacts have not listed yet, does not prevent a fork. Its later steps are then [unlisted](unlisted-abandoned-steps.md), and stay until the fork has passed them.
+An independent model then repeated the loss during an outage of the archive (R509). A directory or a paused cluster that cannot read its archive now needs `--fork-at` too.
+
+**Limit.** Workers that are training, or whose first listing has not ended, are forked without that check. The archive's later steps are then [unlisted](unlisted-abandoned-steps.md), and stay until the fork has passed them.
 
 **Tests.** `test_a_directory_behind_its_archive_is_forked_only_with_a_step`, and its twin for paused workers.

@@ -3,20 +3,34 @@
 #include "archive/run_record_writer.h"
 #include "config/config.h"
 #include "store/state_directories.h"
+#include "store/stored_record.h"
 
 namespace farpipe {
 
 std::set<StepId> ListArchivedSteps(const std::filesystem::path& output_directory,
-                                   const RunHistory& history) try {
-  const Config config = ReadConfig(output_directory / kResolvedConfigName, {});
-  if (config.runtime.archive.empty()) return {};
-  ArchiveReader archive(config.runtime.archive);
-  archive.ListObjects();
-  CheckArchiveAcceptsRun(archive, history);
-  archive.ReadManifests(history);
-  return archive.ListIntactSteps();
-} catch (const Error&) {
-  return {};  // The upload of the fork's record reports it.
+                                   const RunHistory& history) {
+  std::string location;
+  try {
+    location = ReadConfig(output_directory / kResolvedConfigName, {}).runtime.archive;
+    if (location.empty()) return {};
+    ArchiveReader archive(location);
+    archive.ListObjects();
+    CheckArchiveAcceptsRun(archive, history);
+    archive.ReadManifests(history);
+    return archive.ListIntactSteps();
+  } catch (const IncompatibilityError&) {
+    return {};  // The archive refuses the fork's record too.
+  } catch (const Error& error) {
+    if (location.empty()) return {};  // No start has recorded its configuration.
+    ThrowUnreadArchive(error.what());
+  }
+}
+
+void ThrowUnreadArchive(const std::string& error) {
+  throw Error(
+      "the archive may have later steps of this run, and cannot be read: {}. Repeat the command "
+      "once it answers, or choose the step with --fork-at",
+      error);
 }
 
 void CheckArchiveIsNotAhead(const std::set<StepId>& archived_steps, const RunHistory& history,

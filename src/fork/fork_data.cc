@@ -285,7 +285,9 @@ class DataSelector {
     GetRecord().tables = {file_data_, FindTable(changes_.base_index)};
     try {
       data = OpenForkFiles(changes_.config, history_, changes_.base_index, kept_, GetRecord());
-      if (!request_.query_workers || !OmitsRecordedFile(*data)) return *data;
+      const bool has_no_effect = HasData(base_, data->digest) &&
+                                 (IsOverridden(kTrainName) || IsOverridden(kValidationName));
+      if (!request_.query_workers || !(has_no_effect || OmitsRecordedFile(*data))) return *data;
     } catch (const Error& error) {
       if (!request_.query_workers) throw;
       errors.emplace_back(error.what());

@@ -34,6 +34,17 @@ def test_a_directory_behind_its_archive_is_forked_only_with_a_step(run, archive,
     fork_directory(run.directory / "train", 10, {"training.steps": 40})
 
 
+def test_a_fork_during_an_outage_of_the_archive_needs_a_step(run):
+    volume = run.directory / "volume"
+    volume.mkdir()
+    run.configure([], {"checkpoint.archive": str(volume / "archive")})
+    check_success(train(run))
+    volume.rename(run.directory / "unmounted")
+    result = run_fork(run.directory / "train", settings={"training.steps": 40})
+    assert result.returncode == 1 and "may have later steps" in result.stderr, result
+    fork_directory(run.directory / "train", 30, {"training.steps": 40})
+
+
 def test_paused_workers_behind_their_archive_are_forked_only_with_a_step(run, archive, faults):
     cluster = ArchivedCluster(run, archive, {"a": (0, "east")}, {"model.layers_per_stage": [1]})
     faults.set_rules("create workers/a/checkpoints/step000000012 kill 0")

@@ -219,6 +219,9 @@ def test_a_repeated_fork_from_another_machine_keeps_the_added_files(cluster):
         old_directory = shutil.copytree(cluster.data_directory, cluster.run.directory / "old",
                                         dirs_exist_ok=True)
         cluster.add_file("web")
+        with contextlib.chdir(old_directory):
+            result = cluster.query("fork", "b", *format_overrides(settings))
+        assert result.returncode == 1 and "match other tokens" in result.stderr, result
         assert parse_fork_data(cluster.fork_by_address(settings))[0] == (0.9, "web", file_count)
     for arguments in [format_overrides(settings), [cluster.run.config_path]]:
         result = check_success(cluster.fork_by_address({}, *arguments, has_files=False))

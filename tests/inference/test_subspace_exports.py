@@ -14,10 +14,17 @@ from trained_run import (PROJECTED, VOCAB_SIZE, call_client, evaluate_model, exp
                          prepare_corpus, requires_transformers, run_training, train_model)
 
 directory = test_initial_weights.directory
+SUBSPACE_PREFIX = "model.subspaces."
+
+
+@pytest.fixture(autouse=True, params=[SUBSPACE_PREFIX, ""], ids=["current_names", "earlier_names"])
+def select_tensor_names(request, monkeypatch):
+    """Earlier releases exported the projectors and the anchors without a prefix."""
+    monkeypatch.setitem(globals(), "SUBSPACE_PREFIX", request.param)
 
 
 def read_tensors(export):
-    """Names the tensors as earlier releases did, whose exports copy_export thus imitates."""
+    """Omits the prefix of the projectors and the anchors."""
     content = (export / "model.safetensors").read_bytes()
     start = 8 + int.from_bytes(content[:8], "little")
     return {name.removeprefix("model.subspaces."): numpy.frombuffer(
@@ -28,6 +35,8 @@ def read_tensors(export):
 def write_tensors(export, tensors):
     header, content = {}, b""
     for name, tensor in tensors.items():
+        if name.startswith(("projectors.", "anchors.")):
+            name = SUBSPACE_PREFIX + name
         header[name] = {"dtype": "F32", "shape": tensor.shape,
                         "data_offsets": [len(content), len(content) + 4 * tensor.size]}
         content += tensor.astype("<f4").tobytes()
