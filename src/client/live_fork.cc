@@ -74,10 +74,7 @@ class ClusterFork {
     // The first round finds every error, and reads the data, while the run continues.
     const RunCommit checked_commit = SelectCheckedCommit();
     quorum_.CheckRequest(request_, last_step_);
-    for (const RunLocator::Contact& contact : contacts_) {
-      if (!request_.step)
-        CheckArchiveIsNotAhead(contact.status.archive.steps, history_, last_step_);
-    }
+    if (!request_.step) CheckArchive();
     const RunHistory history = history_;
     if (request_.takes_parent_data ||
         std::ranges::any_of(request_.file_config.given_settings, IsDataSetting) ||
@@ -127,6 +124,17 @@ class ClusterFork {
     bool is_refusal = false;  // The worker has answered with `error`.
   };
   using Failures = std::map<WorkerName, Failure>;
+
+  void CheckArchive() const {
+    for (const RunLocator::Contact& contact : contacts_) {
+      const ArchiveStatus& archive = contact.status.archive;
+      CheckArchiveIsNotAhead(archive.steps, history_, last_step_);
+      if (contact.status.run.phase == kPausedState && !archive.is_listed &&
+          !archive.error.empty()) {
+        ThrowUnreadArchive(archive.error);
+      }
+    }
+  }
 
   std::map<WorkerName, ForkDataReply> QueryForkData(const ForkDataQuery& query) {
     std::map<WorkerName, ForkDataReply> replies;

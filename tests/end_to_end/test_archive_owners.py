@@ -57,6 +57,12 @@ def test_paused_workers_behind_their_archive_are_forked_only_with_a_step(run, ar
     cluster.wait_for_archive("a", 30)
     result = cluster.query("fork", "a", "--set=training.steps=40")
     assert result.returncode == 1 and "the archive has step 30" in result.stderr, result
+    cluster.stop_workers("a")
+    cluster.start_members("--paused", f"--set=checkpoint.archive={run.directory}/unmounted/archive")
+    cluster.wait_for_pause("a")
+    cluster.wait_for_status("a", lambda status: status["archive"]["error"], "the listing fails")
+    result = cluster.query("fork", "a", "--set=training.steps=40")
+    assert result.returncode == 1 and "may have later steps" in result.stderr, result
 
 
 def test_a_copy_from_before_the_archive_adds_a_fork_only_when_told_to(run, archive):
