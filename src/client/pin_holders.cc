@@ -193,6 +193,16 @@ void PinHolders::AddCluster(const std::string& addresses, const fs::path& secret
            (run.phase == "paused" || std::ranges::count(run.stages, "", &StageStatus::leader) == 0);
   };
   is_whole_run_ = found.errors.empty() && std::ranges::any_of(contacts, knows_all_workers);
+  std::set<std::string> known_sites;
+  std::set<std::string> reached_sites;
+  for (const RunLocator::Contact& contact : contacts) {
+    for (const WorkerStatus& worker : contact.status.run.workers) {
+      known_sites.insert(worker.site);
+      if (found.routes.contains(worker.name)) reached_sites.insert(worker.site);
+    }
+  }
+  known_sites.erase("");
+  is_site_cut_off_ = known_sites.size() > 1 && reached_sites.size() == 1;
   archive_status_fetcher_ =
       std::bind_front(FetchArchiveStatus, locator.client(), contacts.at(0).address,
                       contacts.at(0).status.archive.location);

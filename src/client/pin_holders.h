@@ -42,6 +42,8 @@ class PinHolders {
   bool IsWholeRun() const { return is_whole_run_; }
   // Whether a cluster is running, and some of its workers may not have answered.
   bool MayMissRunningWorkers() const { return lease_ != nullptr && !is_whole_run_; }
+  // Whether a running cluster has several sites, and only the workers of one have answered.
+  bool IsSiteCutOff() const { return is_site_cut_off_; }
   // Whether the run is one of `train`, and so has one disk only.
   bool IsLocalRun() const { return is_local_run_; }
   // Null unless a cluster is running.
@@ -61,6 +63,7 @@ class PinHolders {
   ArchiveStatusFetcher archive_status_fetcher_;
   bool is_whole_run_ = false;
   bool is_local_run_ = false;
+  bool is_site_cut_off_ = false;
 };
 
 // Throws Error if the inventories belong to different runs.

@@ -141,6 +141,10 @@ PinResult ExecutePinRequest(const PinRequest& request) {
   if (!changes.empty() && answers.size() < 2 && !holders->IsLocalRun()) {
     result.warnings.emplace_back(
         "no second worker has the change yet; the others learn it when they reach this one");
+  } else if (!request.removes && holders->IsSiteCutOff()) {
+    result.warnings.emplace_back(
+        "no worker of another site has the pin yet. If those sites finish the run before they "
+        "reach this one, they exit without a copy of the step, so keep this site's directories");
   }
   result.listing = ListSteps(request, after);
   if (request.removes) return result;

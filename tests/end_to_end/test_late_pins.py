@@ -6,6 +6,7 @@ from fork_helpers import ALL_SNAPSHOTS, WorkerGroup, list_pins
 from launched_run import (ENDLESS_RUN, FIXED_STAGES, check_success, read_json_lines, run_farpipe,
                           wait_until)
 from test_mirroring import UNMIRRORED_EXIT_STATUS, machines  # noqa: F401
+from worker_cluster import FixedAddressGroup
 
 SLOW_DELETION = "unlink step000000003-stage0 delay 3000"
 
@@ -22,6 +23,19 @@ def test_pin_during_a_deletion_by_train_is_refused(run, faults):
     wait_until(lambda: len(read_json_lines(directory / "commits.jsonl")) > 8, "step 9 commits")
     lines = [line for line in list_pins(directory).splitlines() if "pinned" in line]
     assert lines == (["step 3: stages 0, pinned"] if result.returncode == 0 else [])
+
+
+def test_pin_is_not_confirmed_without_a_second_site(run):
+    group = FixedAddressGroup(run, {**ENDLESS_RUN, **ALL_SNAPSHOTS, **FIXED_STAGES,
+                                    "model.layers_per_stage": [1]}, names="abc")
+    group.start_workers({"a": 0, "b": 0})
+    group.start("c", 0, site="west")
+    group.wait_for_step("c", 10)
+    group.wait_for_status("a", lambda status: len(status["workers"]) == 3, "a knows c")
+    assert "another site" not in check_success(group.query("pin", "a", "--step", 5)).stderr
+    group.kill("c")
+    result = check_success(group.query("pin", "a", "--step", 10))
+    assert "no worker of another site has the pin yet" in result.stderr
 
 
 def test_pin_during_a_deletion_by_a_worker_is_not_confirmed(run, faults):
