@@ -432,6 +432,7 @@ class RandomMirrorTest : public MirrorTest, public testing::WithParamInterface<i
         // It lets no site go. A worker may say so only after another has finished.
         EXPECT_TRUE(reporter.outcome->is_unmirrored);
         EXPECT_TRUE(has_checked_end_);
+        EXPECT_THAT(ListCompleteSteps(cluster_->ListMachines()), Contains(Step(kStepCount)));
         return;
       }
       has_checked_end_ = true;
@@ -494,6 +495,17 @@ TEST_P(RandomMirrorTest, WhatMayBeRemovedHoldsNoOnlyCopy) {
   }
   RunAndCheckClaims(10s);
   EXPECT_TRUE(HasFailure() || std::ranges::any_of(machines, has_finished));
+
+  // Without faults, a restart of all workers checks the copies.
+  for (Machine* machine : machines) cluster_->KillWorker(*machine);
+  cluster_->StartAllWorkers();
+  for (int count = 0; count < 600 && !std::ranges::all_of(machines, has_finished); ++count) {
+    RunAndCheckClaims(1s);
+  }
+  for (const Machine* machine : machines) {
+    const std::string message = machine->outcome ? machine->outcome->message : "no outcome";
+    EXPECT_THAT(message, testing::StartsWith("The final step")) << machine->worker.name;
+  }
 }
 
 int GetSeedCount() {
