@@ -1,7 +1,8 @@
 # Known bugs
 
 The bugs of release 0.3.0 (1ddc3b9) and later finds, with their present state. Promise IDs are those of [promises.md](promises.md).
-Each fixed or attempted bug has a file `bug-ID-*.md`, which also names the limits of its fix. IDs from 50 on were found by testing the fixes.
+Each fixed or attempted bug has a file `bug-ID-*.md`, which also names the limits of its fix. IDs from 50 on were found by testing the fixes,
+those from 400 on in 074dfce0, and those from 500 on in the later work. [promises-0.4.0.md](promises-0.4.0.md) has further promises.
 
 |ID|state|promise|bug|
 |---|---|---|---|
@@ -162,7 +163,7 @@ Each fixed or attempted bug has a file `bug-ID-*.md`, which also names the limit
 |M203|fixed|P72|Workers exit 0 with the final step or a snapshot in one site, and such a snapshot is not always named|
 |M210|fixed|P72|A finished `launch` says "already finished" without refilling a wiped or stale site, or mirroring a pin that was added after the end|
 |M211|fixed|P15|A backup that spans the first `launch` of a `fork --output` copy is refused as a run of `train`|
-|M212|fixed|P72|The workers of a finished site, restarted alone after the other site was wiped, exit 0 and say that the final step is in both sites|
+|M212|fixed|P13|A lone restart exited with 0 on its `finished` marker|
 |M213|fixed|P15|A migrated log has no `commit_copies/`, so after one damaged byte `export` silently gives an earlier step|
 |A1|fixed|B4|A read error on one worker's token file makes every worker exit 1. Known: so do two unrelated transient errors of one microbatch|
 |A2|fixed|B4|One worker's hung token read, or hung compute thread, stalls the run without limit|
@@ -354,7 +355,7 @@ Each fixed or attempted bug has a file `bug-ID-*.md`, which also names the limit
 |H11|fixed|B4|One flipped bit in a message, or (known) a non-finite task on one machine, ends the run as a divergence|
 |H12|fixed|B4, P33|A replica whose messages cannot be decoded is never blamed: the run ends, or stalls without limit|
 |H13|fixed|P33|A slow, always-wrong joiner is never excluded, and halts the run again and again. Known: every exclusion halts it for 11 s|
-|H14|fixed|P74|`verify` exits 1 on a correct run in which a faulty worker logged an unused result|
+|H14|partly fixed|P74|`verify` still rejects a correct run if a faulty worker added every microbatch of a sum that no commit used. Test: `test_verify_accepts_a_complete_sum_that_no_commit_used`|
 |H15|fixed|P30|Each repetition of a dispute discards the third machine's state transfer, so one faulty worker ends a run with large states|
 |H90|fixed|B4, P32|A non-finite update on one of two replicas ends the run|
 |H91|fixed|P1|Wrong commits of two workers on one machine are not named|
@@ -391,8 +392,115 @@ Each fixed or attempted bug has a file `bug-ID-*.md`, which also names the limit
 |R300|fixed|P39, P286|`pin` does not say whether the archive has the pin. One that was made during an outage is lost with all disks|
 |R301|fixed|P286|Workers follow a fork of a directory that was restored from their archive, and delete their steps after its origin|
 |S306|open|P92|`export` by directory without `--step` can fail while a fork abandons the step that it has selected. Repeating the command succeeds ([check](independent-check-0.4.0.md))|
-|A307|open|P27|The empty replacement of an excluded worker is refused under the old name if it restores from the archive first. A new name works, as the error says. It has no test ([check](independent-check-0.4.0.md))|
+|A307|open|P27|The empty replacement of an excluded worker is refused under the old name if it restores from the archive first. A new name works, as the error says|
 |L200|fixed|P101|Standard models of width 64 with at most 1,024 tokens per step overflow their gradients|
+|M400|fixed|P13|An emptied site exited with 0, and was named as a holder of the final step, if any process remembered the first result|
+|M401|fixed|P13|The restart that status 5 advises exited with 0 without restoring the mirror|
+|M402|fixed|P13|Restarted workers exited with 0 while they fetched a damaged pin, and `launch` called the run "already finished"|
+|M403|fixed|P13|The end ignored an abandoned pin that was new, or whose holder was away|
+|M404|fixed|P39|A holder that lacked an abandoned pin's commit never mirrored it|
+|M405|fixed|P13|A misspelled `--site` became the second site against `[cluster]`. A worker that the table does not list, or that names another of its sites, only warns|
+|M406|fixed|P13|The systemd unit counted status 5 as a success|
+|S400|fixed|P52|`stop` named step 0 after its peers had exited (see S106)|
+|S401|fixed|P387|Idle sessions raised `history_unmirrored` in a healthy large cluster|
+|S402|fixed|P72|The last workers to exit called a mirrored snapshot unmirrored|
+|A412|fixed|B4|The same as A311|
+|F400|fixed|P366, P42, B1|A plain `fork` through restarted, stalled or cut-off workers that store every stage rolled the cluster back|
+|F401|fixed|P366|Workers that had not joined their run skipped the majority check, and the run split|
+|F402|fixed|P366|The roster was stored up to 0.5 s late, so a worker that was killed then forked alone|
+|F403|fixed|P44, P366|`fork PARENT` took a stale worker's `state/` for an output directory, and skipped every check|
+|F404|fixed|P42, P48|A live fork abandoned the steps that committed while it ran without naming them, and listed deleted steps as pinnable|
+|F406|fixed|P371|The printed replacement of a leftover `--fork-at` repeated a rollback of 0.3.0 without `--force`|
+|F407|fixed|P337, P21|`rival_run` ranked runs by the wall clock, and could advise discarding the real one|
+|C400|fixed|-|`test_a_stale_paused_minority_does_not_fork_alone` failed now and then, mostly because of F402|
+|F405|fixed|P49|The advice after a divergence compares losses across data forks. It sent a run that was healthy until step 1,000 to step 100, which deleted the rest|
+|M413|fixed|P18, P37, P322|Nothing compares the workers' `[checkpoint]` settings. With different ones no snapshot is complete, or the run never finishes, without an alert|
+|A413|fixed|P360|A finished run keeps abandoned or unpinned checkpoints|
+|C403|fixed|-|`test_launch_deletes_them_before_a_short_fork_finishes` fails now and then. The cause was A413|
+|M410|fixed|P92|With an empty or missing log file, `export` and `evaluate` silently use an earlier step, and `train` replays, although its copy has the records|
+|M411|fixed|P153|A backup that is updated across a rollback of 0.3.1 and the upgrade yields the abandoned line|
+|M412|fixed|P330|A full or read-only disk at the upgrade or at a fork hides the run, which is computed again from step 1|
+|M414|fixed|B1|A directory's `flock` excludes no other NFS client, `inputs/` is not synced again after a failure, and a direct write may return `EINVAL`|
+|A400|fixed|B4, P17, P18, P42, P43, P58|A long history blocked the handshake for good, and above 1 MiB `fork` failed an invariant|
+|H400|fixed|P1, P8, P28, P30|A faulty machine that rebooted during a dispute counted as two machines|
+|A418|fixed|B4, P26, P43, P127|Another secret at a `--join` address ended a stored worker at a restart or a fork|
+|A401|fixed|P42, P43, P44|`fork` waited two hours for a worker that paused, or restarted behind a relay, during its check|
+|A403|fixed|P52, P375|`stop` waited two hours for a worker that fell silent during the save|
+|T400|fixed|P94, P309|With NumPy tokens, a checkpoint's `tokenizer.model` overrides its `tokenizer.json`, and `generate` cannot sample an added end token. Runs of earlier releases need `--tokenizer`|
+|T401|fixed|P81, P82|Rendered chats get no end token if that token is normalized|
+|T402|fixed|P309|An export drops the checkpoint's end tokens and `generation_config.json`|
+|T403|fixed|P313|transformers resumes a subspace export without its anchors, or loads zero projectors|
+|T404|fixed|P94|Concurrent requests to a subspace export use each other's tokens|
+|T405|fixed|P309|`generate` silently drops the start of a long prompt|
+|T406|fixed|P84|Weights with only `vocab.json` accept another tokenizer's data|
+|T407|fixed|P78, P79|`prepare` drops Parquet rows that the footer does not count, takes an xz file for one bad line, keeps byte order marks in fields, and reads linked files twice|
+|A415|fixed|P311, P313|An export fails after a killed one, and transformers 4 cannot load some exported tokenizers|
+|T502|fixed|P84|One chat that mentions the base model's end token prevents mixing the chats with text|
+|R506|fixed|P302|Workers that follow a second fork from the archive delete a step whose earlier pin was removed|
+|A500|fixed|P18, B4|A worker that starts during an outage of the bucket with `data.initial_weights` stalls a new run for good|
+|A501|fixed|B4|A new cluster exits during an outage of the bucket, if it has `data.initial_weights` there or `training.mask_documents`|
+|A502|fixed|P288|Unusable AWS settings end `train` and hang workers of a run that has commits|
+|A503|partly fixed|P170, P172|Survivors that restart before the takeover never take over. A minority still waits for `forget` if the run may have ended meanwhile, or if its coordinator is an empty worker|
+|A504|fixed|P42, P44|After the corpus is uploaded again with new ETags, every live `fork` is refused|
+|A505|fixed|P52|The first Ctrl-C does not end `train` while it waits for the bucket|
+|A506|fixed|P108, P109|The worker of a small stage exceeds its minimum `--memory-mib` with copies of a large stage, or with a standard model's codec|
+|S409|fixed|P66, P67|With a commit interval of 25, a stall before step 100 was reported as healthy. Test: `CommitTimerTest.AStallInTheFirstIntervalsBecomesOverdue`. A stall in a new run's first two steps is still overdue only with a worker error|
+|S403|open|P67, P68|A dead worker with a copied `--advertise` leaves the status without an alert. Test: `test_dead_worker_with_a_copied_advertised_address_raises_an_alert`|
+|S404|open|P49|A worker that joined after the loss rose advises a fork at a diverged step. No test: it shows only if that worker has received no copy of an early step, which a test cannot ensure. The attempt failed 7 of 12 stressed runs|
+|S405|open|P49, P334|Printed commands lack `--force` or name the worker that has just exited, and control characters reach the terminal. Tests: `test_advice_after_a_second_equal_divergence_runs`, `test_advice_of_a_refused_start_names_a_running_worker`, `test_control_characters_of_a_path_are_escaped`. The unquoted paths were not checked|
+|S406|open|P71|A worker times the commits that it fetches, so TensorBoard gets speeds that are thousands of times too high. Test: `test_fetched_commits_have_no_speed_in_tensorboard`|
+|S407|open|P119, P121|`plan` takes an unlisted link for unlimited. Test: `test_plan_names_a_site_that_no_link_reaches`. It also underestimates the 1.3B job's step, which has no test because it needs a measured speed|
+|S408|partly fixed|P67|The paging rule paged nobody after a divergence, and the walkthrough's `plan` could describe another placement: both texts are corrected, as `export`, `worker --help` and the changelog already were. The 20 contradictions were not checked. No test: these are texts|
+|F414|open|P21, P27|Empty workers whose `--join` address is away for 30 s start a second run. Test: `test_empty_workers_start_no_run_while_a_join_address_is_away`|
+|A402|open|P12, B4|With a commit interval above 1, workers that return from a partition make a healthy cluster repeat its steps. No test: it is a race, which its script hit at the third outage, after 2 minutes|
+|A404|open|P60, P92|A relayed export fails after outages of 3 s, and calls intact checkpoints missing. No test: it needs a network namespace, an outage within each transfer, and a timeout of 60 s|
+|A405|open, not checked again|P21|On 498 machines both start-up timeouts of 30 s run out, although every address is up. No test: it needs hundreds of machines|
+|A406|open, not checked again|P23|Going from 166 machines in one site to 498 in several lowered the goodput. No test: it needs hundreds of machines and a measured speed|
+|A407|open, not checked again|B4|Replicas behind one slow connection kept their microbatches for 17 s while others were idle. No test: it was seen once, has no script, and is a measured time|
+|A408|open|P44, P88|Every start takes quadratic time in the token files, and each file holds a descriptor, or two during a fork. Tests: `test_reads_at_a_start_are_linear_in_the_token_files`, `test_worker_holds_fewer_descriptors_than_token_files`|
+|A409|partly fixed|P119, P120|`plan` no longer takes exponential time in the sites, but 80 machines in 40 sites still take 133 s of CPU time, mostly in the simulation. Test: `PlacementSearchTest.EndsWithManySites`. The rest is a measured speed|
+|A410|fixed|B4, P18|Commits stalled while a worker deleted the expired files of a restored backup. Its script, with `cp` for `rsync`, shows it at 074dfce0 and passes now (one run each). No test of its own: it is a measured speed|
+|A411|open|P63, P104|Different values of `runtime.peer_timeout_ms` close healthy sessions. Test: `test_idle_session_survives_a_peer_with_a_longer_timeout`|
+|A414|open|P357|`fork` as root locks the directory's owner out, and `pin` fails on a copy without empty directories. Tests: `test_files_of_a_fork_by_root_belong_to_the_owner_of_the_directory`, `test_pin_accepts_a_copy_without_empty_directories`|
+|A416|open, not checked again|D9|Clients without the secret can evict handshakes, use up the log's quota of warnings, and starve `/metrics` (read). No test: each depends on a sustained rate of connections|
+|A417|open|B4, B8|One of three replicas that is suspended for 0.7 s of each second gives 1.2 steps per second, against 3.7 with it dead. No test: it is a measured speed|
+|A419|fixed|P108, P420|An export by address took up to 8.6 states of one worker's memory; its script now measures 0.3. Test: `test_the_minimum_holds_during_an_export`, which has no relay|
+|A420|open, not checked again|B4, P58, P60|Leads: many abandoned pins stall commits, many forks overflow a frame (see A400 for the frames), and a `--join` address that once reached the worker itself is never dialled again. No test: none has been reproduced on idle cores|
+|L400|open, not checked again|B5|On highly repetitive text, the defaults lose 4 to 50% without a notice. No test: it needs minutes of training|
+|L401|open|P98|Microbatches that move cross the link twice, so stragglers lower the forward ratio (7.85 for 8). No test: which microbatches move depends on measured speeds|
+|F410|fixed|P45, P86|A fork by address demanded both data settings, and then dropped `data.train_weights`|
+|F411|fixed|P45|A fork with a configuration file returned to weights that an earlier fork had replaced|
+|F412|fixed|P362|A repeated fork from a machine without the token files returned to one file of three|
+|F413|fixed|P370|`--parent-data` by address recorded no paths, so stage 0 stalled at its next start|
+|F500|fixed|P45, P333|After the first fix of F410, a configuration file inherited the weights that it omits, and no start accepted it|
+|F501|fixed|P45, P333|After the first fix of F411, a fork applied only a part of an edited `[data]` table|
+|F502|fixed|P369|A rollback that named one data setting reverted the others|
+|F503|fixed|P370|After a restore, `--parent-data` recorded the abandoned data's paths|
+|F504|fixed|P45|A weight of 0 hid a changed source from a fork of the weights|
+|F505|partly fixed|P362|A fork from a machine with an outdated copy of the data added none of the workers' new files. With some of them, it still adds only those ([journal](bug-F412-repeated-fork-loses-files.md))|
+|M500|fixed|P300|After the loss of a site, a drain omitted the steps from which the takeover would continue|
+|M501|fixed|P300, P39|A drain handed over nothing of a stage whose planner was still fetching the commit log|
+|M502|fixed|P39, P13|`pin` confirmed a step in a cut-off site, and the other sites finished without it|
+|S500|fixed|P172|`status` counted a replica without a state as a survivor of a site's loss|
+|S501|fixed|P52|`stop` said that a worker may still be running if it was delayed for 300 ms|
+|S502|fixed|P67|A fork that turned on `assistant_only_loss` raised `loss_creep` (fixed with F405)|
+|T500|fixed|P260|`prepare` marked later prompts as answers, or omitted tool calls, if a template renders the last answer differently|
+|T501|fixed|P260|Parquet chats gained the tool argument `"content": null`|
+|R500|fixed|P285|A plain fork of an outdated directory deleted the archive's later steps|
+|R501|fixed|P283, P285|A side branch that 074dfce0 made took over its source's archive|
+|R502|fixed|P285|A copy without an `archive_owner` file took over the original's archive|
+|R503|fixed|P289|The archive of a side branch was never complete after a rollback to its origin|
+|R504|fixed|P283, P286|A launched side branch archived another tokenizer|
+|R505|fixed|P283, P285|A launched side branch followed a source that had once made the same fork|
+|R507|open|P288|If a run is forked and all its workers are replaced during an outage of the archive, uploads stop until the user adds `archive_owner` files. R502's fix caused it ([journal](bug-R502-copy-without-an-owner-file.md)). Test: `test_replacements_during_an_outage_archive_the_fork`|
+|R508|partly fixed|P285|A worker that was added to a copied cluster let the copy fork the archive. A running copy now refuses a fork, but a stopped `launch` with such a worker does not ([journal](bug-R502-copy-without-an-owner-file.md))|
+|R509|fixed|P285|R500 remained during an outage of the archive ([journal](bug-R500-fork-behind-the-archive.md))|
+|C401|fixed|-|libfaketime postponed a monotonic timer in `test_wall_clock_skew_and_jumps_affect_nothing`|
+|C402|fixed|-|`test_stop_through_a_new_worker_names_no_step_while_logs_are_unread` failed now and then, because of S400|
+|C404|fixed|-|`test_worker_that_was_away_keeps_only_what_was_pinned_meanwhile` waited for a log, and asserted on checkpoints|
+|C405|fixed|-|Tests shared secrets, so workers joined another test's run through a reused port|
+|C406|fixed|-|`test_thousands_of_snapshots_do_not_stall_a_run` and others failed once each ([journal](finding-flaky-tests.md))|
+|C500|fixed|-|Another process could take a port of the tests' S3 server before that had bound it|
 
 ## Promises that conflict
 

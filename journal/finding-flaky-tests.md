@@ -19,3 +19,17 @@ Four of the six were bugs of the product. Each kind of run found something that 
 **Not tried.** Running the builds under `SCHED_IDLE` would calm the end-to-end tests, but they already have a higher priority, and the load is what found F310.
 Most of the CI's CPU time is compiling four builds and running clang-tidy, which takes about 22 s per file here, mostly in system headers. Checking several files as one
 translation unit would save most of that, but their anonymous namespaces would collide.
+
+## Injected delays (`make stress`)
+
+A third CI run failed in `test_a_stale_paused_minority_does_not_fork_alone`, mostly because of [F402](bugs.md). In the same run, the S3 server of the TSan tests could not bind a port that its script had found free and released (C500). The script now keeps the ports reserved.
+
+`scripts/stress_tests.py` delays a third of the processes, and the test itself. An independent model wrote it, and found the causes of C400 to C405 with it. One run of 655 tests with several processes, in its mode `mixed`, then gave these:
+
+| test | cause | fix |
+| --- | --- | --- |
+| `test_stop_names_only_the_worker_that_it_missed`, `test_stop_ends_both_sides_of_a_partition` | [S501](bug-S501-stop-misses-a-confirmation.md) | In the product |
+| `test_a_stale_paused_minority_does_not_fork_alone` | C400, which was not fixed yet | In the product and the test |
+| `test_a_replay_continues_from_the_archive` | It named the worker that downloads a state, but either may | In the test |
+| `test_step_names_the_abandoned_pin_after_a_later_fork` | Its fork's origin expired while the test was delayed | In the test |
+| `test_debian_package_depends_on_the_base_system_only` | That run's copy of the build had no packaging files | None needed |
