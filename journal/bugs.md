@@ -495,6 +495,7 @@ those from 400 on in 074dfce0, and those from 500 on in the later work. [promise
 |R507|open|P288|If a run is forked and all its workers are replaced during an outage of the archive, uploads stop until the user adds `archive_owner` files. R502's fix caused it ([journal](bug-R502-copy-without-an-owner-file.md)). Test: `test_replacements_during_an_outage_archive_the_fork`|
 |R508|partly fixed|P285|A worker that was added to a copied cluster let the copy fork the archive. A running copy now refuses a fork, but a stopped `launch` with such a worker does not ([journal](bug-R502-copy-without-an-owner-file.md))|
 |R509|fixed|P285|R500 remained during an outage of the archive ([journal](bug-R500-fork-behind-the-archive.md))|
+|M504|fixed|P37|After the fix of M413, a joiner with a shorter `commit_every` made all workers delete the steps of their `keep_last`|
 |C401|fixed|-|libfaketime postponed a monotonic timer in `test_wall_clock_skew_and_jumps_affect_nothing`|
 |C402|fixed|-|`test_stop_through_a_new_worker_names_no_step_while_logs_are_unread` failed now and then, because of S400|
 |C404|fixed|-|`test_worker_that_was_away_keeps_only_what_was_pinned_meanwhile` waited for a log, and asserted on checkpoints|

@@ -57,8 +57,10 @@ int64_t CountCheckpointsBetween(const RetentionPolicy& policy, Step after_step, 
                           after_step.value(), end) +
            final_count;
   }
+  std::set<int64_t> rule_intervals = policy.ListSnapshotIntervals();
+  for (const RetentionRule& rule : policy.peer_rules) rule_intervals.insert(rule.commit_every);
   std::vector<int64_t> intervals = {policy.commit_every};
-  std::ranges::copy_if(policy.ListSnapshotIntervals(), std::back_inserter(intervals),
+  std::ranges::copy_if(rule_intervals, std::back_inserter(intervals),
                        [&](int64_t interval) { return interval % policy.commit_every != 0; });
   return CountMultiples(intervals, 1, after_step.value(), end) + final_count;
 }
@@ -99,6 +101,8 @@ RetentionPolicy RetentionPolicy::AddRules(std::set<RetentionRule> rules) const {
   RetentionPolicy policy = *this;
   std::erase_if(rules,
                 [&](const RetentionRule& rule) { return !rule.IsValid() || rule == GetRule(); });
+  // The next lines overwrite two of its values.
+  if (!rules.empty()) rules.insert(GetRule());
   for (const RetentionRule& rule : rules) {
     policy.commit_every = std::min(policy.commit_every, rule.commit_every);
     policy.keep_last = std::max(policy.keep_last, rule.keep_last);
@@ -121,7 +125,8 @@ Step RetentionPolicy::FindPeriodicSnapshot(Step step) const {
 }
 
 bool RetentionPolicy::IsCheckpointStep(Step step) const {
-  return step.value() % commit_every == 0 || IsSnapshotStep(step) ||
+  const auto is_saved = [&](const auto& rule) { return step.value() % rule.commit_every == 0; };
+  return is_saved(*this) || std::ranges::any_of(peer_rules, is_saved) || IsSnapshotStep(step) ||
          (stop_step && step >= *stop_step);
 }
 
@@ -141,7 +146,16 @@ bool RetentionPolicy::IsRetainedSnapshot(Step step, Step commit_step) const {
 
 bool RetentionPolicy::IsRetained(Step step, Step commit_step) const {
   if (step >= commit_step || IsRetainedSnapshot(step, commit_step)) return true;
-  return CountCommitsUntilExpiry(step, commit_step) > 0;
+  // Another rule's further commits must not shorten a rule's own `keep_last`.
+  const auto is_among_last = [&](const RetentionRule& rule) {
+    const RetentionPolicy policy{.commit_every = rule.commit_every,
+                                 .keep_last = rule.keep_last,
+                                 .snapshot_every = rule.snapshot_every,
+                                 .final_step = final_step};
+    return policy.IsCheckpointStep(step) && policy.CountCommitsUntilExpiry(step, commit_step) > 0;
+  };
+  return CountCommitsUntilExpiry(step, commit_step) > 0 ||
+         std::ranges::any_of(peer_rules, is_among_last);
 }
 
 int64_t RetentionPolicy::CountCheckpointSteps() const {

@@ -26,7 +26,7 @@ struct RetentionPolicy {
   std::set<Step> origin_steps;  // Of the line's forks. They are snapshots that never expire.
   // From this step on, every step is saved, because the run is about to stop.
   std::optional<Step> stop_step;
-  // The other workers' settings that differ. The snapshots of each are retained too.
+  // If the workers' settings differ, those of all. Each one's steps are saved and retained too.
   std::set<RetentionRule> peer_rules;
   FARPIPE_FIELDS(commit_every, keep_last, snapshot_every, keep_snapshots, max_history_count,
                  final_step, origin_steps, stop_step, peer_rules)

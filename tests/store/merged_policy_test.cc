@@ -47,6 +47,35 @@ TEST(MergedPolicyTest, EveryWorkerRetainsTheSnapshotsOfAllAndTheSameOtherSteps) 
   }
 }
 
+TEST(MergedPolicyTest, SavesAndRetainsWhatEachRuleDoesByItself) {
+  const auto create_policy = [](int64_t commit_every, int64_t keep_last) {
+    return RetentionPolicy{commit_every,
+                           keep_last,
+                           /*snapshot_every=*/100,
+                           /*keep_snapshots=*/1,
+                           /*max_history_count=*/0,
+                           Step(250)};
+  };
+  for (const auto& policies : {std::array{create_policy(10, 12), create_policy(1, 2)},
+                               std::array{create_policy(3, 5), create_policy(2, 1)}}) {
+    for (const int own_index : {0, 1}) {
+      const RetentionPolicy merged =
+          policies.at(own_index).AddRules({policies.at(1 - own_index).GetRule()});
+      for (const RetentionPolicy& policy : policies) {
+        for (Step step(1); step <= policy.final_step; ++step) {
+          if (!policy.IsCheckpointStep(step)) continue;
+          ASSERT_TRUE(merged.IsCheckpointStep(step)) << step.value();
+          for (Step commit_step = step;
+               commit_step <= policy.final_step && policy.IsRetained(step, commit_step);
+               ++commit_step) {
+            ASSERT_TRUE(merged.IsRetained(step, commit_step)) << step.value();
+          }
+        }
+      }
+    }
+  }
+}
+
 TEST(MergedPolicyTest, KeepLastCountsTheCheckpointStepsOfAllRules) {
   const RetentionPolicy merged = MergePolicies(kPolicies[1]);
   for (Step step(0); step < merged.final_step; ++step) {
