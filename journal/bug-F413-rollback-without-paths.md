@@ -4,6 +4,6 @@
 
 **Cause.** The client looked for the original run's paths only in a directory.
 
-**Fix.** It asks the workers, which have them in that run's `resolved_config.toml`. If no paths are recorded anywhere, the fork is refused. See [the design](bug-F410-fork-data-from-the-record.md).
+**Fix.** It asks the workers, which have them in that run's `resolved_config.toml`. If no worker can open that data, the fork is refused. See [the design](bug-F410-fork-data-from-the-record.md).
 
 **Test.** `test_a_rollback_by_address_records_the_paths_of_its_data`, with the restart before and after the rollback.

@@ -26,6 +26,7 @@ std::map<Digest, Mixture> ReadMixtureRecords(const fs::path& directory) {
   std::map<Digest, Mixture> records;
   std::error_code error;
   for (const fs::path& path : fs::directory_iterator(directory / kDirectoryName, error)) {
+    if (path.has_extension()) continue;  // A writer is about to rename it.
     const std::string text = ReadTextFile(path);
     if (path.filename() == ComputeDigest(AsBytes(text)).ToHex()) {
       records.insert(Deserialize<Record>(AsBytes(text), "record of data sources"));

@@ -372,9 +372,11 @@ class DataSelector {
     // The commands may name the abandoned data by now, so the fork needs paths of its own.
     const DataConfig& table = FindTable(changes_.base_index);
     if (table.train.empty()) {
-      throw Error(
-          "the paths of the data that computed that step are not recorded; name them with --set "
-          "data.train, data.train_weights and data.validation");
+      changes_.data_overrides.clear();
+      changes_.notes.emplace_back(
+          "the paths of the data that computed that step are not recorded, so the [data] table of "
+          "each start must name it");
+      return;
     }
     changes_.data_overrides = ListDataSettings({.data = table});
   }

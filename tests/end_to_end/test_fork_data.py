@@ -14,7 +14,7 @@ from fork_helpers import (ALL_SNAPSHOTS, format_overrides, read_commits, run_for
                           train)
 from launched_run import (ENDLESS_RUN, FIXED_STAGES, check_success, generate_tokens, wait_until,
                           write_shard)
-from run_layout import list_run_directories
+from run_layout import list_run_directories, read_history
 from worker_cluster import FixedAddressGroup
 
 STAGES = {"a": 0, "b": 1}
@@ -275,9 +275,8 @@ def test_a_restored_run_does_not_roll_back_to_the_paths_of_its_command(cluster):
     check_success(run_fork(run.directory / "train", 15, arguments=[run.config_path]))
     check_success(train(run))
     check_success(train(run, "restored"))
-    result = run_fork(run.directory / "restored", 15, arguments=["--parent-data"])
-    assert result.returncode == 1 and "are not recorded" in result.stderr, result
-    check_success(run_fork(run.directory / "restored", 15, {
-        **select_sources("web", "code"), "data.train_weights": [9, 1],
-        "data.validation": [get_pattern("val")]}))
+    result = check_success(run_fork(run.directory / "restored", 15, arguments=["--parent-data"]))
+    assert "are not recorded" in result.stderr and not parse_fork_data(result)
+    assert read_history(run.directory / "restored")[-1]["data_overrides"] == []
+    cluster.edit_config(settings)
     check_success(train(run, "restored"))
