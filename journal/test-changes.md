@@ -463,3 +463,37 @@ A model that wrote none of these changes read every change to an existing test f
 | `train` and `train_commits` of the tests' helpers | They pass on `is_long`, which is false by default | As strict for every other caller |
 | The simulations that sanitizer builds omit | The list gains the new `large_takeover_test.cc` | No existing test leaves those builds |
 | `test_thousands_of_snapshots_do_not_stall_a_run` | It has three workers again (1f7170fc) | Stricter than in 0.3.1: the same workers, 4,000 snapshots and timeout, without the expected failure. It must finish, which includes 4,000 copies of stage 1. It compares no digests, as before |
+
+## The fixes of the bugs of 074dfce0
+
+Models that wrote none of these changes read the diffs. Rows that they found weaker are in the last table, with what was done about it.
+
+| test | change | verdict |
+| --- | --- | --- |
+| Every test with its own secret | A random secret replaces a constant (C405) | As strict |
+| `test_worker_that_was_away_keeps_only_what_was_pinned_meanwhile` | Waits for the worker's checkpoints, not its log (C404) | As strict: set-up only |
+| `test_wall_clock_skew_and_jumps_affect_nothing` | Monotonic timers bypass libfaketime (C401) | As strict: the same offsets and assertions |
+| `disk_faults.c` | Uses a path's last `/runs/`; a new operation `flock` | As strict |
+| `test_a_replay_continues_from_the_archive` | Either worker may download the state; neither may compute step 494 | As strict for the promise |
+| `test_step_names_the_abandoned_pin_after_a_later_fork` | Also pins its fork's origin | As strict. Its bound of step 350 still depends on speed |
+| `test_a_stale_paused_minority_does_not_fork_alone` | No wait for the roster; the kill waits for both stages of the last commit (C400) | Stricter on the roster, and otherwise as strict |
+| Five tests of stale workers | No wait for the roster (F402) | Stricter |
+| `test_side_that_has_taken_over_forks_only_with_force` | Half of the workers are refused, and then use `--force` (F400) | As strict, for a changed promise |
+| `test_a_fork_that_ends_a_drain_advises_keeping_the_directory`, `test_template_outlasts_every_machine` | `--force` for half of the workers | As strict: set-up only |
+| `test_every_worker_logs_the_commit_of_a_stop` | `--force` | The same assertions. No test has a `stop` during an unforced fork now |
+| `AbandonedRetentionTest`, `ArchiveRetentionTest`, `RetentionFilesTest`, the simulator's forks | Forks list their steps; a new invariant for unlisted ones | As strict, or stricter |
+| `test_restarted_site_does_not_confirm_the_copy_of_an_absent_site`, `test_run_finishes_with_a_damaged_abandoned_pin` | Status 5 instead of 0 | Stricter: they had required M212 and M403 |
+| `test_emptied_site_does_not_accept_a_finished_marker_after_a_restart`, `test_marker_of_release_030_names_no_site`, `history_checker.py` | The new last line | As strict, or stricter |
+| `SafetyChecker::RecordLogDamage` | Reads an image without the log's copies | As strict. It still excuses a gap that a copy could fill |
+| `Cluster::DamageFile` | Half of the damaged logs lose their copies too, without a new random draw | Harsher for those. The other half now test the repair from copies |
+| `ForkTest.ALogThatWasDamagedBeforeAForkIsRepairedAfterIt`, `VerifierTest::WriteStore`, `test_the_events_of_an_earlier_run_are_audited` | The set-up removes the log's copies too | As strict |
+| `StoreTest.ReadersTakeEveryDamagedOrMissingRecordFromTheCopy` | No longer skips the empty file | Stricter |
+| `TransportTest.MismatchIsNamedOnBothSides` | Expects `kOtherSecret` for another secret | As strict |
+| `test_released_runs.py`, `test_imported_settings.py` | The new tensor names and tokenizer class | As strict |
+
+| test | why it was weaker | repair |
+| --- | --- | --- |
+| `RandomMirrorTest` | It accepts the new end with unchecked copies and status 5, without comparing it with the state | As the review proposed, the final step must then be on the disks, and a restart of all workers must check the copies |
+| `test_subspace_exports.py` | Its edited exports had only the earlier tensor names | It runs with both, which a second review found stricter |
+| `test_finished_workers_report_and_then_mirror_a_new_pin` | A lone restart now has status 5 with or without the pin, so two assertions cannot fail because of it | None. The full restart and the export from each site are unchanged |
+| `test_a_fork_resumes_with_every_copy_of_a_record_damaged` | A rebuilt record lacks `listed_steps`, and one checksum was compared with itself | REPAIR_PENDING |
