@@ -10,6 +10,7 @@
 
 #include "base/error.h"
 #include "base/log_output.h"
+#include "trainer/signal_exit.h"
 
 namespace farpipe {
 namespace {
@@ -20,8 +21,8 @@ timer_t grace_timer;
 itimerspec grace_period;
 std::atomic<bool> has_signal = false;
 
-void OnSignal(int /*signal_number*/) {
-  has_signal = true;
+void OnSignal(int signal_number) {
+  if (has_signal.exchange(true)) ExitBySignal(signal_number);
   timer_settime(grace_timer, 0, &grace_period, nullptr);
   sem_post(&wakeup);
 }
@@ -35,7 +36,7 @@ void WaitForSignal(const std::function<void()>& save) {
     LogToStderr("farpipe: error: {}", error.what());
   }
   FlushLogLines();
-  std::raise(SIGTERM);
+  ExitBySignal(SIGTERM);
 }
 
 }  // namespace
@@ -55,7 +56,7 @@ TerminationHandler::TerminationHandler(int grace_period_ms, std::function<void()
   waiter_ = std::async(std::launch::async | std::launch::deferred, WaitForSignal, std::cref(save_));
   struct sigaction action {};
   action.sa_handler = OnSignal;
-  action.sa_flags = static_cast<int>(SA_RESETHAND | SA_RESTART);
+  action.sa_flags = SA_RESTART;
   sigaction(SIGTERM, &action, nullptr);
 }
 

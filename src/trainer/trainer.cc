@@ -25,6 +25,7 @@
 #include "trainer/output_check.h"
 #include "trainer/run_progress.h"
 #include "trainer/run_report.h"
+#include "trainer/signal_exit.h"
 #include "trainer/termination_handler.h"
 
 namespace farpipe {
@@ -130,7 +131,7 @@ class Trainer {
     if (!retention_.stop_step) return FinishUploads();
     LogToStdout("Stopped after step {}. Run the same command again to resume.", committed_step_);
     FlushLogLines();
-    std::raise(SIGINT);
+    ExitBySignal(SIGINT);
   }
 
  private:
