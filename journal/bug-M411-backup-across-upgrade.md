@@ -10,10 +10,10 @@ as proof that the check had passed. Readers and the migration then gave the aban
 
 **Fix.** The check also runs on a migrated directory. If `runs/` has the last run that the old files name, it has all that they had, so `ReadLegacyLayout`
 gives a mixed top level to no run: readers ignore it, and a start moves to `lost/` what `runs/` lacks. Any other mixture is refused, as before a migration.
-After a gap, a segment counts as abandoned unless the migrated log has it.
+After a gap, a segment counts as abandoned unless the migrated log has it (restricted by M503).
 
 If only the checkpoints are mixed, `fork` took the abandoned ones for steps that the log had lost. A top-level checkpoint that no log commits, and that an
-earlier run with another ID has too, now counts only as that run's.
+earlier run with another ID has too, now counts only as that run's (extended by S503).
 
 Another twin: after a rollback to a multiple of 256, the abandoned segment continues the hash chain too. The chain no longer decides that segment.
 

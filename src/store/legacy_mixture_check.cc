@@ -4,6 +4,7 @@
 
 #include "config/run_definition.h"
 #include "stage/stage_state.h"
+#include "store/files.h"
 #include "store/legacy_layout.h"
 #include "store/run_record_file.h"
 #include "store/stored_record.h"
@@ -38,7 +39,7 @@ bool HasOtherFork(FileSystem& file_system, const fs::path& directory, const RunH
          });
 }
 
-// A migration writes the records last, so runs/ then has all that the top level had.
+// A migration writes the records last, so runs/ then has all that the top level had at that time.
 bool HasMigratedRuns(FileSystem& file_system, const fs::path& directory,
                      const RunHistory& history) {
   const int last_index = FindLastWritingRun(file_system, directory, history);
@@ -47,12 +48,22 @@ bool HasMigratedRuns(FileSystem& file_system, const fs::path& directory,
   });
 }
 
-bool IsMigratedRecord(FileSystem& file_system, const fs::path& directory, const RunHistory& history,
-                      const CommitRecord& record) {
+// Until a migration has raised the version, an earlier release can go on committing at the top
+// level.
+bool HasRaisedFormatVersion(FileSystem& file_system, const fs::path& directory) try {
+  const std::optional<StoreMetadata> metadata = StoreReader(file_system, directory).ReadMetadata();
+  return metadata && ReadTextIfPresent(file_system, directory / kMetadataName) ==
+                         AsText(EncodeStoreMetadata(*metadata));
+} catch (const DamageError&) {
+  return false;
+}
+
+std::optional<CommitRecord> ReadMigratedRecord(FileSystem& file_system, const fs::path& directory,
+                                               const RunHistory& history, Step step) {
   const fs::path run_directory =
       GetRunDirectory(directory, GetCurrentRunIndex(history), history.back().run_id);
-  return CommitLog(file_system, run_directory / kCommitDirectoryName).Read(record.step, 1) ==
-         std::vector{record};
+  const auto records = CommitLog(file_system, run_directory / kCommitDirectoryName).Read(step, 1);
+  return records.empty() ? std::nullopt : std::optional(records[0]);
 }
 
 // Whether a checkpoint that the log commits from `first_step` on is that of an earlier run.
@@ -68,9 +79,7 @@ bool HasAbandonedState(FileSystem& file_system, const fs::path& directory,
       const std::vector<CommitRecord> records = log.Read(info.step, 1);
       if (records.empty() || std::ranges::count(records[0].state_digests, info.digest) == 0)
         continue;
-      const SharedBytes state = ReadCheckpointFile(file_system, path).state_bytes;
-      return ListDefinition(ReadStateDefinition(state.span())) !=
-             ListDefinition(ParseDefinition(history.back().definition));
+      return HasOtherDefinition(file_system, path, history.back());
     } catch (const Error&) {
       continue;  // It is damaged, or a running worker has deleted it.
     }
@@ -89,7 +98,10 @@ bool IsSegmentAbandoned(FileSystem& file_system, const fs::path& directory,
     return true;
   // The abandoned run continues the fork's origin too.
   if (!previous.empty() && previous[0].step > history.back().fork_step) return false;
-  if (is_migrated) return !IsMigratedRecord(file_system, directory, history, records[0]);
+  if (is_migrated) {
+    const auto migrated = ReadMigratedRecord(file_system, directory, history, first_step);
+    if (migrated || HasRaisedFormatVersion(file_system, directory)) return migrated != records[0];
+  }
   // Damage can also leave a gap, so only other evidence decides.
   for (int index = 0; index < GetCurrentRunIndex(history); ++index) {
     // A repeated fork has the ID of the abandoned one, and computes the same records.
@@ -121,7 +133,9 @@ std::string DescribeForeignFiles(FileSystem& file_system, const fs::path& direct
   }
   // A backup that is updated without deletions keeps the later segments of an abandoned run.
   const auto last = CommitLog(file_system, directory / kCommitDirectoryName).ReadLast();
-  if (!last || (is_migrated && IsMigratedRecord(file_system, directory, history, *last))) return "";
+  if (!last ||
+      (is_migrated && ReadMigratedRecord(file_system, directory, history, last->step) == last))
+    return "";
   for (Step step = CommitLog::GetSegmentStart(last->step);
        step > std::max(history.back().fork_step, Step(1));
        step = step - CommitLog::kStepsPerSegment) {
@@ -133,6 +147,13 @@ std::string DescribeForeignFiles(FileSystem& file_system, const fs::path& direct
 }
 
 }  // namespace
+
+bool HasOtherDefinition(FileSystem& file_system, const fs::path& checkpoint_path,
+                        const RunRecord& run) {
+  const SharedBytes state = ReadCheckpointFile(file_system, checkpoint_path).state_bytes;
+  return ListDefinition(ReadStateDefinition(state.span())) !=
+         ListDefinition(ParseDefinition(run.definition));
+}
 
 void CheckLegacyFilesAreNotMixed(FileSystem& file_system, const fs::path& directory) try {
   const RunHistory history = ReadLegacySwitchedForks(file_system, directory);

@@ -17,4 +17,9 @@ void CheckLegacyFilesAreNotMixed(FileSystem& file_system, const std::filesystem:
 bool HasSupersededMixture(FileSystem& file_system, const std::filesystem::path& directory,
                           const RunHistory& history);
 
+// Whether a run with another definition than `run` computed the state. Reads the whole file, and
+// throws Error if it is damaged or missing.
+bool HasOtherDefinition(FileSystem& file_system, const std::filesystem::path& checkpoint_path,
+                        const RunRecord& run);
+
 }  // namespace farpipe

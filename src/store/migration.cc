@@ -262,8 +262,12 @@ class Migration {
       if (file_system_.Exists(directory_ / kLostDirectoryName / name) && IsDamaged(path)) continue;
       const Step step = ParseCheckpointFileStep(name.native());
       const int run_index = FindComputingRun(history_, store.run_index, step);
-      // Readers give it to another run, which has a file of that name too.
-      if (!listed_checkpoints_.contains({name, run_index})) continue;
+      // It is a leftover of another run, which may no longer have a file of that name.
+      if (!listed_checkpoints_.contains({name, run_index})) {
+        const auto listed = listed_checkpoints_.lower_bound({name, 0});
+        if (listed == listed_checkpoints_.end() || listed->first != name) LinkToLost(path);
+        continue;
+      }
       const fs::path target = GetTarget(run_index) / kCheckpointDirectoryName;
       // In a restored backup, the links to one file have become separate copies.
       if (!LinkIfMissing(path, target) && IsDamaged(target / name) && !IsDamaged(path)) {

@@ -7,6 +7,7 @@
 #include "config/shared_step.h"
 #include "store/files.h"
 #include "store/legacy_layout.h"
+#include "store/legacy_mixture_check.h"
 #include "store/run_directory.h"
 #include "store/stored_record.h"
 
@@ -74,19 +75,38 @@ StoreLayout ReadStoreLayout(FileSystem& file_system, const fs::path& directory,
 using CheckpointFileMap =
     std::map<std::pair<std::string, int>, CheckpointFile>;  // By name and run.
 
+bool IsFileCommitted(const std::vector<CommitRecord>& records, const CheckpointFile& file) {
+  return !records.empty() && std::ranges::any_of(records[0].state_digests, [&](Digest digest) {
+    return file.path.stem().native().ends_with(digest.ToHex());
+  });
+}
+
 // A backup of an earlier release that is updated without deletions keeps an abandoned run's
-// checkpoints at the top level, where they would count as the fork's.
-bool IsLeftoverOfOtherRun(const StoreReader& reader, const RunHistory& history,
-                          const CheckpointFileMap& files, const CheckpointFile& file) {
-  if (file.path.parent_path() != reader.GetDirectory() / kCheckpointDirectoryName) return false;
-  for (int index = 0; index < file.run_index; ++index) {
-    if (history[index].run_id == history[file.run_index].run_id ||
-        !files.contains({file.path.filename(), index})) {
-      continue;
-    }
-    return reader.SelectRun(file.run_index).ReadCommits(file.step, 1).empty();
+// checkpoints at the top level, where they would count as the fork's. A diverged state of the fork
+// is no leftover.
+bool IsLeftoverOfOtherRun(FileSystem& file_system, const StoreReader& reader,
+                          const RunHistory& history, const CheckpointFileMap& files,
+                          const CheckpointFile& file) {
+  if (file.run_index == 0 ||
+      file.path.parent_path() != reader.GetDirectory() / kCheckpointDirectoryName) {
+    return false;
   }
-  return false;
+  const auto records = reader.SelectRun(file.run_index).ReadCommits(file.step, 1);
+  if (IsFileCommitted(records, file)) return false;
+  for (int index = 0; index < file.run_index; ++index) {
+    if (history[index].run_id != history[file.run_index].run_id &&
+        FindComputingRun(history, index, file.step) == index &&
+        (files.contains({file.path.filename(), index}) ||
+         IsFileCommitted(reader.SelectRun(index).ReadCommits(file.step, 1), file))) {
+      return true;
+    }
+  }
+  // The user may have removed parents/.
+  try {
+    return !records.empty() && HasOtherDefinition(file_system, file.path, history[file.run_index]);
+  } catch (const Error&) {
+    return false;  // Whoever loads the file reports that.
+  }
 }
 
 }  // namespace
@@ -327,8 +347,12 @@ std::vector<CheckpointFile> StoreReader::ListAllCheckpointFiles() const {
   }
   std::vector<CheckpointFile> files;
   files.reserve(files_by_name.size());
+  StoreReader reader = *this;
+  reader.layout_ = layout;
   for (const auto& [key, file] : files_by_name) {
-    if (!IsLeftoverOfOtherRun(*this, layout->history, files_by_name, file)) files.push_back(file);
+    if (!IsLeftoverOfOtherRun(file_system_, reader, layout->history, files_by_name, file)) {
+      files.push_back(file);
+    }
   }
   return files;
 }

@@ -41,3 +41,30 @@ def test_the_restored_backup_has_the_current_run(run, name, last_step, removed_n
     assert evaluate(backup) == evaluate(live)
     fork_directory(backup, settings={"training.steps": 600}, arguments=["--dry-run"])
     check_success(run_farpipe("verify", backup))
+
+
+@pytest.mark.parametrize("removed_pattern", [None, "parents/0/checkpoints/*260-*", "parents"])
+def test_an_abandoned_checkpoint_is_no_divergence_of_a_fork_that_passed_its_step(
+        run, removed_pattern):
+    """The abandoned run ended at step 260, and the fork ends at step 300 (S503)."""
+    with tarfile.open(get_archive_path("mixed-stopped-fork")) as archive:
+        archive.extractall(run.directory)
+    backup = run.directory / "train"
+    (backup / "state/commits/000000000257.log").unlink()
+    if removed_pattern == "parents":
+        shutil.rmtree(backup / "state/parents")
+    elif removed_pattern:
+        next((backup / "state").glob(removed_pattern)).unlink()
+    live = shutil.copytree(backup, run.directory / "live")
+    abandoned_path, = live.glob("state/checkpoints/step000000260-*")
+    abandoned_path.unlink()
+    commits = train_commits(run, "live")
+    assert len(commits) == 300
+
+    shutil.copytree(live, backup, dirs_exist_ok=True)
+    check_success(run_farpipe("verify", backup))
+    assert "resuming after step 300 " in check_success(train(run)).stdout
+    assert read_commits(backup) == commits
+    check_success(run_farpipe("verify", backup))
+    assert len(list(backup.rglob(abandoned_path.name))) == 1
+    assert not list(backup.glob(f"state/runs/1-*/checkpoints/{abandoned_path.name}"))

@@ -5,6 +5,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "config/run_definition.h"
 #include "simulation/fake_file_system.h"
 #include "store/store.h"
 #include "support/sample_history.h"
@@ -14,6 +15,12 @@ namespace {
 
 constexpr const char* kDirectory = "/state";
 constexpr Digest kDataDigest{7, 7};
+
+std::vector<std::string> CreateDefinition(int step_count) {
+  RunDefinition definition;
+  definition.training.steps = step_count;
+  return ListDefinition(definition);
+}
 
 class MixedBackupTest : public testing::Test {
  protected:
@@ -54,8 +61,8 @@ class MixedBackupTest : public testing::Test {
 
   FakeFileSystem file_system_;
   const std::vector<CommitRecord> commits_ = CreateSampleCommits(300);
-  const RunHistory history_ = {{kSampleRunId, {"training.steps = 300"}, kDataDigest},
-                               {Digest{1, 1}, {"training.steps = 400"}, kDataDigest, 0, Step(256)}};
+  const RunHistory history_ = {{kSampleRunId, CreateDefinition(300), kDataDigest},
+                               {Digest{1, 1}, CreateDefinition(400), kDataDigest, 0, Step(256)}};
 };
 
 TEST_F(MixedBackupTest, IsRefusedBeforeTheUpgrade) {
@@ -75,6 +82,24 @@ TEST_F(MixedBackupTest, YieldsTheForkAfterTheUpgrade) {
   EXPECT_EQ(OpenStore(), Step(256));
   EXPECT_EQ(reader.SelectRun(0).ReadLastCommit(), commits_.back());
   EXPECT_TRUE(file_system_.Exists("/state/lost/000000000257.log"));
+}
+
+// A migration that fails before it raises the metadata's version leaves the directory to release
+// 0.3.1 (M503).
+TEST_F(MixedBackupTest, KeepsTheCommitsThatFollowAFailedUpgrade) {
+  Bytes metadata;
+  AppendStoredRecord(StoredRecordKind::kMetadata, Serialize(StoreMetadata{kSampleRunId}), metadata);
+  file_system_.SetFileContent(StoreReader(file_system_, kDirectory).GetMetadataPath(), metadata);
+  const FakeFileSystem::Image image = file_system_.GetImage();
+  ASSERT_EQ(OpenStore(), Step(256));
+  for (const auto& [path, content] : image) file_system_.SetFileContent(path, content);
+  std::vector<CommitRecord> fork_commits(commits_.begin(), commits_.begin() + 257);
+  fork_commits.back().loss += 1;
+  WriteLog("/state/commits", fork_commits);
+
+  EXPECT_EQ(StoreReader(file_system_, kDirectory).ReadLastCommit(), fork_commits.back());
+  EXPECT_EQ(OpenStore(), Step(257));
+  EXPECT_FALSE(file_system_.Exists("/state/lost/000000000257.log"));
 }
 
 }  // namespace
