@@ -12,6 +12,8 @@ empty file `lock`. The `flock` stays, because earlier releases take only that.
 | When the file is created | At the first lock; once the directory has accepted the run | A refused start changes nothing, so `RecordRunHistory` creates it. Of two first starts, the second fails there |
 | A read-only disk | No lock; a read lock | It excludes every writer. A disk that cannot create the file has only the `flock` until a later start |
 
+A file system without a lock service (`ENOLCK`) keeps only the `flock`, as in 074dfce0.
+
 Limit: a program of 074dfce0 on another machine is not excluded.
 
 **`inputs/` was synced only by the call that changed it.** After a failed sync or a kill, the next call found the files and returned. `WriteInputRecord` now

@@ -34,6 +34,8 @@ FileDescriptor LockDirectoryByte(const std::filesystem::path& directory,
   FileDescriptor file(descriptor);
   if (fcntl(descriptor, F_OFD_SETLK, &range) == 0) return file;
   if (errno == EAGAIN || errno == EACCES) throw DirectoryInUseError(directory);
+  // The file system has no lock service, as NFS without lockd. The directory's flock remains.
+  if (errno == ENOLCK || errno == ENOSYS || errno == EOPNOTSUPP) return {};
   throw FileError("lock", path, errno);
 }
 

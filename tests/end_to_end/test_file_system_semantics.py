@@ -3,7 +3,9 @@
 import errno
 import fcntl
 import os
+import pathlib
 import shutil
+import subprocess
 
 from fork_helpers import WorkerGroup, fork_directory, run_fork, train, train_commits
 from launched_run import ENDLESS_RUN, check_success, run_farpipe, wait_until
@@ -73,3 +75,13 @@ def test_states_are_saved_although_direct_writes_are_invalid(run, faults):
     faults.set_rules(f"direct checkpoints/ sector {2**31 - 1}")  # A prime, so no write is aligned.
     assert len(train_commits(run)) == 2
     check_success(run_farpipe("verify", run.directory / "train"))
+
+
+def test_a_file_system_without_a_lock_service_is_usable(run, monkeypatch):
+    library_path = run.directory / "missing_lock_service.so"
+    subprocess.run(["cc", "-shared", "-fPIC", "-o", library_path,
+                    pathlib.Path(__file__).with_name("missing_lock_service.c")], check=True)
+    monkeypatch.setenv("LD_PRELOAD", str(library_path))
+    run.configure([], {**SMALLEST_MODEL, "training.steps": 2})
+    assert len(train_commits(run)) == 2
+    assert len(train_commits(run, fork_step=2, settings={"training.steps": 4})) == 4
