@@ -245,6 +245,13 @@ DataTokenizer ReadRecordedTokenizer(const fs::path& directory) {
   return ReadCurrentTokenizer(directory).tokenizer;
 }
 
+InputRecord ReadUnconvertedTokenizers(const fs::path& directory, const RunLineage& lineage) {
+  if (IsConverted(directory)) return {};
+  InputRecord record = ReadTokenizerRecord(directory);
+  AssignLegacyTokenizer(lineage, record);
+  return record;
+}
+
 void UpdateTokenizerRecord(const fs::path& directory, const RunLineage& lineage,
                            const DataTokenizer* data_tokenizer, bool lacks_chat_settings) try {
   InputRecord record = ReadTokenizerRecord(directory);

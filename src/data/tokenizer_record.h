@@ -44,6 +44,11 @@ void RestoreTokenizerObject(const DataTokenizer& tokenizer, InputRecord& record)
 // Returns the tokenizer of the directory's current run, or else of any. Empty if none is recorded.
 DataTokenizer ReadRecordedTokenizer(const std::filesystem::path& directory);
 
+// Returns what UpdateTokenizerRecord would write for the record of an earlier release, or nothing
+// once it has.
+InputRecord ReadUnconvertedTokenizers(const std::filesystem::path& directory,
+                                      const RunLineage& lineage);
+
 // Durably converts the record of an earlier release, and repairs the plain copy and the objects
 // from each other. With `data_tokenizer`, it also records the tokenizer of the run of `lineage`,
 // unless one that is as complete is named already: that of its parent, with the settings of its

@@ -76,9 +76,8 @@ class DirectoryFiles final : public SharedFiles {
     }
     if (content_key_ != key) {
       content_key_.reset();
-      content_ = key.kind == SharedFileKind::kInput
-                     ? ReadInputObject(directory_, key.digest).value_or("")
-                     : pinned_files_.ReadLog(key);
+      content_ =
+          key.kind == SharedFileKind::kInput ? ReadInput(key.digest) : pinned_files_.ReadLog(key);
       if (ComputeDigest(AsBytes(content_)) != key.digest) {
         recorded_digest_ = verified_digest_ = std::nullopt;
         throw DamageError("{} no longer has an intact object {}", directory_.string(),
@@ -112,12 +111,26 @@ class DirectoryFiles final : public SharedFiles {
   }
 
  private:
+  // Returns an empty string unless the object is intact.
+  std::string ReadInput(Digest digest) const {
+    const auto object = unconverted_inputs_.objects.find(digest);
+    if (object != unconverted_inputs_.objects.end()) return object->second;
+    return ReadInputObject(directory_, digest).value_or("");
+  }
+
   void VerifyInputs() {
+    try {
+      unconverted_inputs_ = ReadUnconvertedTokenizers(directory_, lineage_);
+    } catch (const Error&) {
+      unconverted_inputs_ = {};  // RecordInputs reports it, and the other files are still served.
+    }
+    std::set<InputReference> references = ListInputReferences(directory_);
+    references.insert(unconverted_inputs_.references.begin(), unconverted_inputs_.references.end());
     std::map<Digest, uint64_t> sizes;  // 0 unless the object is intact.
     std::set<InputReference> held;
-    for (const InputReference& reference : ListInputReferences(directory_)) {
+    for (const InputReference& reference : references) {
       const auto [size, is_new] = sizes.try_emplace(reference.digest);
-      if (is_new) size->second = ReadInputObject(directory_, reference.digest).value_or("").size();
+      if (is_new) size->second = ReadInput(reference.digest).size();
       if (size->second > 0) held.insert(reference);
     }
     inputs_ = {SelectEffectiveReferences(held)};
@@ -135,6 +148,7 @@ class DirectoryFiles final : public SharedFiles {
   std::optional<Digest> verified_digest_;
   const Dataset* dataset_ = nullptr;  // Of the last RecordInputs.
   SharedFileList inputs_;
+  InputRecord unconverted_inputs_;  // Of an earlier release, while the disk is unwritable.
 
   std::optional<SharedFileKey> content_key_;
   std::string content_;  // Of the last input or log that was read.
