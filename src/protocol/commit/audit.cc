@@ -120,6 +120,31 @@ void JudgeStates(const StageEvidence& evidence, const StepEvidence& step, Verdic
   }
 }
 
+// A joiner may trail a lone replica by several commits. That replica has then dropped the disputed
+// state, or the joiner has dropped the first state that differed, so JudgeStates finds no two
+// states with one parent. The replica's later commits descend from the contradicted one.
+void JudgeUnauditedCommit(const StageEvidence& evidence, Step step, Verdict& verdict) {
+  const StepEvidence& disputed = evidence.steps.at(step);
+  if (!disputed.committed_digest) return;
+  std::map<WorkerName, UpdateInputs> commit_authors;
+  for (auto entry = evidence.steps.find(step); entry != evidence.steps.end(); ++entry) {
+    const std::optional<Digest>& digest = entry->second.committed_digest;
+    if (const StateEvidence* state = digest ? FindOrNull(entry->second.states, *digest) : nullptr) {
+      commit_authors.insert(state->authors.begin(), state->authors.end());
+    }
+  }
+  if (commit_authors.empty() || evidence.SpansMachines(commit_authors)) return;
+  const StateEvidence* committed = FindOrNull(disputed.states, *disputed.committed_digest);
+  for (const auto& [digest, state] : disputed.states) {
+    const bool is_comparable = committed != nullptr && !committed->authors.empty() &&
+                               committed->info.parent_digest == state.info.parent_digest;
+    if (digest == *disputed.committed_digest || is_comparable) continue;
+    std::map<WorkerName, UpdateInputs> authors = commit_authors;
+    authors.insert(state.authors.begin(), state.authors.end());
+    if (evidence.SpansMachines(authors)) InsertKeys(authors, verdict.suspects);
+  }
+}
+
 // Returns what `total.samples_digest` must be, or nothing unless each sample has unanimous results.
 std::optional<Digest> SumSampleDigests(const StepEvidence& step, const SumProvenance& total) {
   if (total.samples.empty()) return std::nullopt;
@@ -251,6 +276,7 @@ Verdict JudgeDispute(const StageEvidence& evidence, Step step) {
     JudgeResults(evidence, results, verdict);
   }
   JudgeStates(evidence, step_evidence, verdict);
+  JudgeUnauditedCommit(evidence, step, verdict);
   for (const auto& [digest, state] : step_evidence.states) {
     for (const auto& [worker, inputs] : state.authors) {
       JudgeTotal(evidence, step_evidence, inputs.total, verdict);
