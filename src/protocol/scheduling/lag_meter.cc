@@ -58,9 +58,37 @@ std::set<WorkerName> ListLateReplicas(const Context& context, const StageView& v
   for (const ReplicaView& replica : view.replicas) {
     if (!supplied_sites.contains(replica.worker_info->site)) names.insert(replica.GetName());
   }
-  // Without most of its replicas, the stage would recover slowly from the loss of the others.
-  if (2 * names.size() > view.replicas.size()) names.clear();
   return names;
+}
+
+// Returns the only replica that is not in `late_names`, if it hosts every stage and the others are
+// in one site. While it computes, each audit crosses the link, which no audit of theirs would.
+const ReplicaView* FindLoneComputingReplica(const Context& context, const StageView& view,
+                                            const std::set<WorkerName>& late_names) {
+  if (late_names.size() + 1 != view.replicas.size()) return nullptr;
+  const ReplicaView* lone_replica = nullptr;
+  std::set<std::string_view> late_sites;
+  bool has_successor = false;  // Joiners that are still loading a state displace no replica.
+  for (const ReplicaView& replica : view.replicas) {
+    if (late_names.contains(replica.GetName())) {
+      late_sites.insert(replica.worker_info->site);
+      has_successor |= replica.GetUsableStep(view.base_step) >= view.base_step;
+    } else if (std::ssize(replica.worker_info->hosted_stages) == context.GetStageCount()) {
+      lone_replica = &replica;
+    }
+  }
+  return has_successor && late_sites.size() == 1 ? lone_replica : nullptr;
+}
+
+// Returns how long `names` would compute a step, if every stage had the costs of this one.
+Duration EstimateComputeDuration(const Context& context, const StageView& view,
+                                 const std::set<WorkerName>& names) {
+  double microbatches_per_us = 0;
+  for (const WorkerName& name : names) {
+    microbatches_per_us += 1 / static_cast<double>(view.FindReplica(name)->costs.GetTotal());
+  }
+  const int task_count = context.GetTraining().microbatches * context.GetStageCount();
+  return std::chrono::microseconds(static_cast<int64_t>(task_count / microbatches_per_us));
 }
 
 }  // namespace
@@ -94,13 +122,20 @@ std::set<WorkerName> LagMeter::UpdateLag(const Context& context, const StageView
     steps_.emplace_front();
     steps_.resize(std::min(steps_.size(), kMaxStepCount));
   }
-  std::set<WorkerName> names =
+  std::set<WorkerName> late_names =
       has_receipt ? std::set<WorkerName>() : ListLateReplicas(context, view);
-  was_waiting_ = !names.empty();
-  if (steps_.front().wait_duration < kMinWaitDuration || !IsWaitExcessive(context.step_duration)) {
-    names.clear();
+  // Without most of its replicas, the stage would recover slowly from the loss of the others.
+  const bool is_majority_late = 2 * late_names.size() > view.replicas.size();
+  const ReplicaView* lone_replica =
+      is_majority_late ? FindLoneComputingReplica(context, view, late_names) : nullptr;
+  was_waiting_ = is_majority_late ? lone_replica != nullptr : !late_names.empty();
+  if (!was_waiting_ || steps_.front().wait_duration < kMinWaitDuration ||
+      !IsWaitExcessive(context.step_duration)) {
+    return {};
   }
-  return names;
+  if (!is_majority_late) return late_names;
+  if (EstimateComputeDuration(context, view, late_names) >= context.step_duration) return {};
+  return {lone_replica->GetName()};
 }
 
 }  // namespace farpipe

@@ -51,13 +51,27 @@ bool StepPlan::UpdateMembers(const StageView& view) {
     return (progress == nullptr || progress->summed.empty()) &&
            (previous_index == nullptr || !has_started_ || !ContainsValue(owners_, *previous_index));
   };
+  // A withdrawing replica keeps its stage until another has its newest state. If it began each step
+  // whose parent only it has, none ever would.
+  const auto awaits_successor = [&](const ReplicaView& replica) {
+    if (!replica.worker_info->is_lagging || !replica.IsLeaving()) return false;
+    const StepProgress* progress = replica.FindProgress(step_);
+    if (view.IsFinished(step_) || (progress != nullptr && !progress->summed.empty())) return false;
+    bool has_successor = false;
+    for (const ReplicaView& other : view.replicas) {
+      if (other.IsLeaving()) continue;
+      if (view.IsCurrent(other, step_)) return false;
+      has_successor |= other.GetUsableStep(view.base_step) >= view.base_step;
+    }
+    return has_successor;
+  };
   const auto collect = [&](bool admits) {
     members_.clear();
     for (const ReplicaView& replica : view.replicas) {
       Identity identity(replica.GetName(), replica.worker_info->incarnation);
       const int* previous_index = FindOrNull(previous_indices, identity);
       if (!view.IsCurrent(replica, step_) || (previous_index == nullptr && !admits)) continue;
-      if (is_remote_standby(replica, previous_index)) continue;
+      if (is_remote_standby(replica, previous_index) || awaits_successor(replica)) continue;
       if (previous_index != nullptr)
         new_indices[*previous_index] = static_cast<int>(members_.size());
       members_.push_back(&replica);

@@ -18,7 +18,7 @@ class WithdrawalTest : public testing::Test {
   Cluster& StartCluster(
       const std::vector<WorkerName>& names, double mbit_per_second, int stage_count = 1,
       const std::function<void(Scenario&)>& adjust = [](Scenario&) {}) {
-    oracle_ = ComputeFenmarkOracle(1000, 2, stage_count);
+    oracle_ = ComputeFenmarkOracle(1000, microbatch_count_, stage_count);
     Scenario scenario = CreateFenmarkScenario(*oracle_);
     scenario.config.cluster = {{}, {{{"a", "b"}, mbit_per_second, 40}}};
     for (const WorkerName& name : names) {
@@ -46,6 +46,7 @@ class WithdrawalTest : public testing::Test {
   // Site a alone needs about half of it.
   static constexpr double kMaxStepSeconds = 1;
 
+  int microbatch_count_ = 2;
   std::optional<Oracle> oracle_;
   std::optional<Cluster> cluster_;
 };
@@ -64,6 +65,31 @@ TEST_F(WithdrawalTest, AReplicaBehindASlowLinkLeavesAndItsSiteGetsMirrors) {
   const WorkerStatus worker = GetNode("a0").GetStatus().workers.back();
   EXPECT_EQ(worker.state, "standby");
   EXPECT_THAT(worker.error, HasSubstr("commits waited"));
+}
+
+// The sites are equal at the start. Site b gets the whole share, and keeps it when "a0x" joins.
+TEST_F(WithdrawalTest, AReplicaThatComputesAloneLeavesUnlessTheOthersAreSlowerThanItsLink) {
+  for (const double speed : {1.0, 0.05}) {
+    SCOPED_TRACE(speed);
+    // With 2 microbatches, the audit alone would take site a as long as the step.
+    microbatch_count_ = speed == 1 ? 2 : 16;
+    Cluster& cluster = StartCluster({"a0", "b0"}, 10, 1, [&](Scenario& scenario) {
+      scenario.config.cluster.workers.front().speed = speed;
+      scenario.hides_link_rates = false;
+    });
+    int update_count = 0;
+    cluster.SetEventListener([&](const Machine& machine, const Event& event) {
+      if (machine.worker.name == "b0" && event.kind == EventKind::kUpdate) ++update_count;
+    });
+    cluster.RunFor(1s);
+    cluster.StartWorker(cluster.AddMachine({"a0x", 0, "a", speed}));
+    EXPECT_EQ(cluster.RunUntil([&] { return GetNode("b0").GetHostedStages().empty(); }, 200s),
+              speed == 1);
+    if (speed == 1) {
+      EXPECT_LE(update_count, 6);
+    }
+    cluster.RunUntilCommit(cluster.checker().GetCommitStep() + 5);
+  }
 }
 
 TEST_F(WithdrawalTest, ItReturnsWhenTheStageNeedsAnAuditor) {
