@@ -20,3 +20,6 @@ simulator, which fixes the order, has the same limit for a worker that computes.
 **A wrong guess.** Counting each slow total of a catch-up as a wait was built and removed: with real workers, the totals arrive together with the state.
 
 **Test.** `WithdrawalTest.AReplicaThatComputesAloneLeavesUnlessTheOthersAreSlowerThanItsLink` fails without either part.
+
+**Open.** In one stressed run, the worker withdrew but got no mirror within 180 s. The snapshot being mirrored was 10 s old at the end, and a transfer takes 12 s, so the
+choice had changed. Inferred, not traced: each new leader chooses the newest snapshot, and the injected delays kept changing the leader.
