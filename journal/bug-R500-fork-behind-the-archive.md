@@ -8,6 +8,6 @@
 
 An independent model then repeated the loss during an outage of the archive (R509). A directory or a paused cluster that cannot read its archive now needs `--fork-at` too.
 
-**Limit.** Workers that are training, or whose first listing has not ended, are forked without that check. The archive's later steps are then [unlisted](unlisted-abandoned-steps.md), and stay until the fork has passed them.
+**Limit.** Workers that are training are forked without a listing, if they have none (for paused ones, see [R510](bug-R510-fork-before-the-first-listing.md)). The archive's later steps are then [unlisted](unlisted-abandoned-steps.md), and stay until the fork has passed them.
 
 **Tests.** `test_a_directory_behind_its_archive_is_forked_only_with_a_step`, and its twin for paused workers.

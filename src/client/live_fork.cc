@@ -19,6 +19,8 @@ namespace {
 constexpr int kMaxConcurrentQueries = 128;
 constexpr std::chrono::seconds kSwitchTimeout{20};
 constexpr std::chrono::milliseconds kSwitchPollInterval{50};
+constexpr std::chrono::seconds kListingTimeout{15};
+constexpr std::chrono::milliseconds kListingPollInterval{200};
 constexpr std::string_view kStoppedRunAdvice =
     "To fork a run that has stopped, name the output directory of `train` or `launch`, or start "
     "all workers with --paused and name their addresses";
@@ -127,13 +129,28 @@ class ClusterFork {
 
   void CheckArchive() const {
     for (const RunLocator::Contact& contact : contacts_) {
-      const ArchiveStatus& archive = contact.status.archive;
+      const ArchiveStatus archive = contact.status.run.phase == kPausedState
+                                        ? WaitUntilArchiveIsListed(contact)
+                                        : contact.status.archive;
       CheckArchiveIsNotAhead(archive.steps, history_, last_step_);
-      if (contact.status.run.phase == kPausedState && !archive.is_listed &&
-          !archive.error.empty()) {
-        ThrowUnreadArchive(archive.error);
-      }
     }
+  }
+
+  // A bucket that does not answer sets no error for minutes, so a timeout throws Error too.
+  ArchiveStatus WaitUntilArchiveIsListed(const RunLocator::Contact& contact) const {
+    const auto deadline = std::chrono::steady_clock::now() + kListingTimeout;
+    ArchiveStatus archive = contact.status.archive;
+    while (!archive.location.empty() && !archive.is_listed) {
+      if (!archive.error.empty()) ThrowUnreadArchive(archive.error);
+      if (std::chrono::steady_clock::now() > deadline) {
+        ThrowUnreadArchive(fmt::format("worker {} has not listed {} after {} s",
+                                       contact.status.run.reporter, archive.location,
+                                       kListingTimeout.count()));
+      }
+      std::this_thread::sleep_for(kListingPollInterval);
+      archive = client_.FetchStatus(contact.address).archive;
+    }
+    return archive;
   }
 
   std::map<WorkerName, ForkDataReply> QueryForkData(const ForkDataQuery& query) {
