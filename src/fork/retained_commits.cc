@@ -1,6 +1,7 @@
 #include "fork/retained_commits.h"
 
 #include <algorithm>
+#include <cmath>
 #include <limits>
 #include <set>
 
@@ -49,21 +50,26 @@ const RunCommit& RetainedCommits::GetNewestCommit() const {
 
 // A commit's loss precedes its update, so only a later commit shows that its state is usable. For
 // the same reason, the first loss on new data is that of the origin, even if the fork diverges at
-// once.
+// once. If the origin's own loss exceeds the limit, the limit on the new data is lower by the same
+// factor.
 const RunCommit* RetainedCommits::FindRecoveryCommit(
     const std::map<Step, double>& initial_losses) const {
   constexpr double kMaxLossIncrease = 1.1;
   constexpr int kMinAgeSteps = 3;
   const RunCommit* selected = nullptr;
   double min_loss = std::numeric_limits<double>::infinity();
+  double excess_factor =
+      1;  // The previous commit's loss divided by its limit, or 1 if it is below.
   auto next_change = initial_losses.begin();
   for (const auto& [step, commit] : commits_) {
     for (; next_change != initial_losses.end() && next_change->first < step; ++next_change) {
-      min_loss = next_change->second;
+      const double initial_loss = next_change->second;
+      min_loss = (std::isinf(initial_loss) ? commit.record.loss : initial_loss) / excess_factor;
     }
     min_loss = std::min(min_loss, commit.record.loss);
-    const bool is_usable =
-        last_step_ - step >= kMinAgeSteps && commit.record.loss <= kMaxLossIncrease * min_loss;
+    const double max_loss = kMaxLossIncrease * min_loss;
+    excess_factor = max_loss > 0 ? std::max(1.0, commit.record.loss / max_loss) : 1;
+    const bool is_usable = last_step_ - step >= kMinAgeSteps && commit.record.loss <= max_loss;
     if (selected == nullptr || is_usable) selected = &commit;
   }
   return selected;

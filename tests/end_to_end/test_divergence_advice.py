@@ -5,7 +5,7 @@ import re
 
 import pytest
 from fork_helpers import ALL_SNAPSHOTS, fork_directory, read_commits, run_printed_fork, train
-from launched_run import VOCAB_SIZE, check_success, write_shard
+from launched_run import VOCAB_SIZE, check_success, generate_tokens, write_shard
 
 FIRST_FORK_STEP = 150
 SECOND_FORK_STEP = 190
@@ -50,4 +50,17 @@ def test_advice_precedes_a_data_fork_that_diverges_at_once(run, learning_rate):
     directory = train_first_run(run)
     fork_directory(directory, settings={**write_uniform_data(run), "training.steps": 1000,
                                         "optimizer.learning_rate": learning_rate})
+    assert FIRST_FORK_STEP - 10 <= diverge(run) <= FIRST_FORK_STEP
+
+
+def test_advice_precedes_a_rise_during_which_the_data_was_forked(run):
+    directory = train_first_run(run)
+    fork_directory(directory, settings={"training.steps": SECOND_FORK_STEP,
+                                        "optimizer.learning_rate": 30})
+    check_success(train(run))
+    write_shard(run.directory / "other.bin", generate_tokens(20000, seed=3))
+    fork_directory(directory, settings={"data.train": [str(run.directory / "other.bin")],
+                                        "training.steps": 220, "optimizer.learning_rate": 0.01})
+    check_success(train(run))
+    fork_directory(directory, settings={"training.steps": 1000, "optimizer.learning_rate": 1e30})
     assert FIRST_FORK_STEP - 10 <= diverge(run) <= FIRST_FORK_STEP
