@@ -171,6 +171,16 @@ std::optional<NodeOutcome> Drainer::UpdateDrain(bool is_ending) {
                                    ledger_.GetCommittedStep(),
                                    is_ending ? "the run is ending" : kNoRecipientReason)};
   }
+  // They are not handed over, and another worker that reports such a step may hold other stages.
+  if (!context_.unlisted_steps.empty()) {
+    const StepId newest = *context_.unlisted_steps.rbegin();
+    return NodeOutcome{
+        NodeOutcome::Kind::kStopped,
+        fmt::format("Terminated after step {} with a handover, but this worker may have the only "
+                    "copy of abandoned steps that no fork listed, such as step {} of run {}. Keep "
+                    "this state directory if you need them. The same command rejoins the run.",
+                    ledger_.GetCommittedStep(), newest.step, newest.run_index)};
+  }
   return NodeOutcome{NodeOutcome::Kind::kStopped,
                      fmt::format("Drained after step {}. The same command rejoins the run.",
                                  ledger_.GetCommittedStep())};

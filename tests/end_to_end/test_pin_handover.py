@@ -1,5 +1,6 @@
 """A worker says that it has drained only if the workers that stay have its pinned states."""
 
+import re
 import signal
 
 from launched_run import ENDLESS_RUN, FIXED_STAGES, check_success, run_farpipe
@@ -25,7 +26,9 @@ def test_drain_hands_over_a_new_pin_of_an_abandoned_step(run):
     for name in "cd":
         group.processes[name].terminate()
     assert group.wait_for_exit("cd") == [-signal.SIGTERM] * 2
-    assert all("Drained after" in group.read_log(name) for name in "cd")
+    # The second text replaces the first if a step was computed while the fork's command ran.
+    pattern = "Drained after|with a handover, but .* that no fork listed"
+    assert all(re.search(pattern, group.read_log(name)) for name in "cd")
     check_success(run_farpipe("export", *map(group.get_directory, "ab"), "--step", 10, "--run", 0,
                               "--output", run.directory / "export"))
 

@@ -1,6 +1,7 @@
 """A fork deletes only the abandoned steps that its command has listed."""
 
 import re
+import signal
 
 from fork_helpers import ALL_SNAPSHOTS, evaluate, fork_directory, list_pins, read_commits, train
 from launched_run import ENDLESS_RUN, FIXED_STAGES, check_success, wait_until
@@ -79,6 +80,30 @@ def test_fork_through_a_stale_majority_can_be_undone(run):
     group.fork("a", {"training.steps": last_step + 5}, "--fork-at", last_step, "--run", 0)
     directories = [group.get_directory(name) for name in current_stages]
     assert evaluate(*directories, "--step", last_step)["digest"] == commit["digest"]
+
+
+def test_drain_names_unlisted_steps(run):
+    stages = {"a": 0, "b": 0}
+    group = FixedAddressGroup(run, {**ALL_SNAPSHOTS, "model.layers_per_stage": [1],
+                                    "runtime.grace_period_ms": 150000}, names="ab")
+    group.start_workers(stages, join="ab")
+    assert group.wait_for_exit() == [0, 0]
+    paths = {name: next(get_checkpoint_directory(group.get_directory(name), 0).glob(
+        "step000000030-*.checkpoint")) for name in stages}
+    content = paths["b"].read_bytes()
+    for path in paths.values():
+        path.unlink()
+    # No snapshot of the fork passes step 30.
+    group.fork_paused(stages, {"training.steps": ENDLESS_RUN["training.steps"]}, "--fork-at", 25)
+    paths["b"].write_bytes(content)
+    group.start_workers(stages, "--set=checkpoint.snapshot_every=1000000")
+    for name in stages:
+        group.wait_for_step(name, 40, run_count=2)
+    group.processes["b"].terminate()
+    assert group.wait_for_exit("b") == [-signal.SIGTERM]
+    assert paths["b"].exists()
+    assert "Drained" not in group.read_log("b")
+    assert "such as step 30 of run 0. Keep this state directory" in group.read_log("b")
 
 
 def test_live_rollback_names_every_commit_and_keeps_what_it_lists(run):
