@@ -203,14 +203,37 @@ class DataSelector {
       if (table.validation == file_data_.validation) names.erase(kValidationName);
     }
     std::erase_if(names, [&](const std::string& name) { return IsOverridden(name); });
-    if (!names.empty()) CheckNoValueIsReplaced(given_names, *names.begin());
+    if (!names.empty()) {
+      CheckNoValueIsReplaced(given_names, "CONFIG changes " + *names.begin());
+    } else if (!has_overrides && IsFileDataNew()) {
+      CheckNoValueIsReplaced(given_names, "CONFIG keeps a part of the current [data] table");
+    }
     return names;
+  }
+
+  // Whether both the table of CONFIG and its tokens are known to differ from those of every run.
+  bool IsFileDataNew() {
+    if (file_data_.train.empty()) return false;
+    for (int index = 0; index < std::ssize(history_); ++index) {
+      const DataConfig table = GetRunTable(index);
+      if (table.train.empty() ||
+          ListDataSettings({.data = table}) == ListDataSettings({.data = file_data_})) {
+        return false;
+      }
+    }
+    try {
+      const Digest digest = IdentifyFileData();
+      return std::ranges::none_of(history_,
+                                  [&](const RunRecord& run) { return HasData(run, digest); });
+    } catch (const Error&) {
+      return false;  // This machine may lack the files of a cluster.
+    }
   }
 
   // The edit may or may not be meant to return to that value. Without the value, no start would
   // accept CONFIG.
   void CheckNoValueIsReplaced(const std::set<std::string>& given_names,
-                              const std::string& edited_name) const {
+                              const std::string& edit_description) const {
     std::vector<std::string> lines = ListDataSettings(request_.file_config);
     std::erase_if(lines, [&](const std::string& line) {
       const std::string name = GetSettingName(line);
@@ -218,9 +241,9 @@ class DataSelector {
     });
     if (lines.empty()) return;
     throw Error(
-        "CONFIG changes {}, but also has {}, which an earlier fork has replaced. Put the run's "
+        "{}, but also has {}, which an earlier fork has replaced. Put the run's "
         "current value into CONFIG, or return to that one with --set",
-        edited_name, fmt::join(lines, " and "));
+        edit_description, fmt::join(lines, " and "));
   }
 
   // A rollback needs a value for each setting that the abandoned forks have changed.

@@ -182,6 +182,22 @@ def test_config_does_not_restore_replaced_values_beside_an_edited_one(cluster):
     cluster.train_until(10, run_count=3)
 
 
+def test_config_that_mixes_the_values_of_two_runs_is_refused(cluster):
+    directory = cluster.train_until(5)
+    cluster.add_file("books")
+    cluster.add_file("heldout")
+    validation = {"data.validation": [get_pattern("heldout")]}
+    arguments = [cluster.run.config_path]
+    cluster.edit_config({**validation, **select_sources("web", "books")})
+    check_success(run_fork(directory, 5, arguments=arguments))
+    cluster.edit_config({**validation, "optimizer.learning_rate": 0.002})
+    result = run_fork(directory, arguments=arguments)
+    assert result.returncode == 1 and "an earlier fork has replaced" in result.stderr, result
+    assert re.findall(r"(\S+) = \[", result.stderr) == ["data.train"]
+    check_success(run_fork(directory, settings=select_sources("web", "code"), arguments=arguments))
+    cluster.train_until(10, run_count=3)
+
+
 def test_config_without_weights_or_validation_removes_them_as_in_a_start(cluster):
     directory = cluster.train_until(5)
     del cluster.settings["data.train_weights"], cluster.settings["data.validation"]
