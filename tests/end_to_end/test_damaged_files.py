@@ -127,6 +127,7 @@ def test_a_new_worker_joins_although_an_old_record_was_damaged_while_in_use(run)
 def test_a_fork_resumes_with_every_copy_of_a_record_damaged(run, run_index):
     run.configure([], ALL_SNAPSHOTS)
     train_commits(run)
+    reference = shutil.copytree(run.directory / "train", run.directory / "reference")
     expected = train_commits(run, fork_step=20, settings={"training.steps": 40})
     directories = [run.directory / "train", run.directory / "train/state"]
     history = read_history(directories[0])
@@ -135,10 +136,30 @@ def test_a_fork_resumes_with_every_copy_of_a_record_damaged(run, run_index):
             (get_run_directory(directory, run_index) / name).write_text("{")
     assert train_commits(run) == expected
     if run_index == 1:
-        # Only the record has the listing, so the fork now keeps what it has not passed.
+        # Only the record has the listing, so the checksum is that of the same fork without one.
+        for step in range(21, 31):
+            for path in list_checkpoint_paths(reference, step):
+                path.unlink()
+        fork_directory(reference, 20, {"training.steps": 40})
         del history[1]["listed_steps"]
-        history[1]["checksum"] = read_history(directories[0])[1]["checksum"]
+        history[1]["checksum"] = read_history(reference)[1]["checksum"]
     assert [read_history(directory) for directory in directories] == [history, history]
+
+
+@pytest.mark.parametrize("is_damaged", [False, True])
+def test_a_fork_with_a_rebuilt_record_keeps_the_abandoned_steps(run, is_damaged):
+    run.configure([], ALL_SNAPSHOTS)
+    train_commits(run)
+    directory = run.directory / "train"
+    contents = {path: path.read_bytes() for path in list_checkpoint_paths(directory, 30)}
+    expected = train_commits(run, fork_step=20, settings={"training.steps": 24})
+    for path, content in contents.items():
+        path.write_bytes(content)
+    for name in RECORD_NAMES if is_damaged else []:
+        for parent in [directory, directory / "state"]:
+            (get_run_directory(parent, 1) / name).write_text("{")
+    assert train_commits(run) == expected
+    assert {path.exists() for path in contents} == {is_damaged}
 
 
 def test_a_fork_resumes_with_any_one_file_damaged_or_missing(run):
