@@ -6,6 +6,7 @@
 #include "archive/directory_owner.h"
 #include "archive/run_record_writer.h"
 #include "archive/step_writer.h"
+#include "store/stored_record.h"
 
 namespace farpipe {
 namespace {
@@ -200,6 +201,33 @@ void ArchiveWriter::AddStepTasks(const LocalContents& local, StepId id, std::vec
                    }});
 }
 
+bool ArchiveWriter::MarkDamagedStates(const LocalContents& local, const std::set<StepId>& steps) {
+  bool has_damage = false;
+  for (const auto& [id, step] : archive_.steps()) {
+    const auto paths = local.files.find(id);
+    if (!steps.contains(id) || paths == local.files.end()) continue;
+    const StoreReader reader = options_.source.CreateReader(id.run_index);
+    const StepKeys keys = step.GetKeys();
+    for (const CheckpointHeader& header : step.manifest.states) {
+      const StateInfo& info = header.entry.info;
+      const std::string key = keys.GetStateKey(info);
+      if (!unread_keys_->contains(key) || !paths->second.contains(reader.GetCheckpointPath(info))) {
+        continue;
+      }
+      try {
+        archive_.ReadState(step, info.stage, [this](uint64_t /*offset*/, const SharedBytes& block) {
+          options_.on_block(block.size());
+        });
+      } catch (const DamageError&) {
+        archive_.store().PutBytes(keys.GetDamageKey(*archive_.FindObject(key)), {});
+        has_damage = true;
+      }
+      unread_keys_->erase(key);
+    }
+  }
+  return has_damage;
+}
+
 void ArchiveWriter::RecordTaskFailure(const Error& error) {
   if (++task_failure_count_ < kMaxTaskFailureCount) return;
   const int doubling_count =
@@ -236,6 +264,12 @@ bool ArchiveWriter::RunTask(const Task& task) {
 bool ArchiveWriter::RunRound(const LocalContents& local) {
   is_current_ = awaits_other_holders_ = false;
   archive_.ListObjects();
+  if (!unread_keys_) {
+    unread_keys_.emplace();
+    for (const ObjectInfo& object : archive_.SelectObjects(GetArchiveKey("steps/"))) {
+      unread_keys_->insert(object.key);
+    }
+  }
   // The workers of a new run may still be agreeing on its definition.
   if (!local.has_commit && history().size() == 1) {
     CheckArchiveAcceptsRun(archive_, history());
@@ -269,6 +303,12 @@ bool ArchiveWriter::RunRound(const LocalContents& local) {
   const std::set<StepId> intact_steps = archive_.ListIntactSteps();
   const StepId snapshot_id =
       IdentifyStep(history(), GetCurrentRunIndex(history()), local.snapshot_step);
+  // At the end of the run the archive may count as a site, for which an earlier verdict is too old.
+  if (tasks.empty() && local.snapshot_step == options_.source.policy.final_step) {
+    std::set<StepId> steps = retention.permanent_steps();
+    steps.insert(snapshot_id);
+    if (MarkDamagedStates(local, steps)) return RunRound(local);
+  }
   const bool has_snapshot = local.snapshot_step == Step(0) || intact_steps.contains(snapshot_id) ||
                             retention.HasExpired(snapshot_id);
   is_current_ = tasks.empty() && has_snapshot &&

@@ -70,6 +70,9 @@ class ArchiveWriter {
   bool HasIntactInput(const std::string& key);
   void UploadInputs();
   void AddStepTasks(const LocalContents& local, StepId id, std::vector<Task>& tasks);
+  // Reads back the states of `steps` that are in `unread_keys_` and in `local`, and marks the
+  // damaged ones for another upload. Returns whether there are any.
+  bool MarkDamagedStates(const LocalContents& local, const std::set<StepId>& steps);
   void RecordTaskFailure(const Error& error);
   // Returns false if another worker does the task, or has done it.
   bool RunTask(const Task& task);
@@ -90,6 +93,8 @@ class ArchiveWriter {
   std::optional<std::pair<std::set<InputReference>, uint64_t>> inputs_version_;
   std::set<std::string> input_keys_;  // Of the local inputs at `inputs_version_`.
   std::map<std::string, std::string> verified_versions_;  // Of inputs, by key.
+  // The objects of steps in the first listing, which earlier processes have verified.
+  std::optional<std::set<std::string>> unread_keys_;
   // The tasks that a LocalFileError has ended. Another worker can do them meanwhile.
   std::map<std::string, std::chrono::steady_clock::time_point> retry_times_;
 };
