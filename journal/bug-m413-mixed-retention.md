@@ -11,7 +11,7 @@ worker, as the refusal of a small disk advised, the run stayed in `mirroring` fo
 - A worker's flooded record has its rule, and the rules of the absent workers that it knows. The policy is a function of those records, so connected workers agree.
 - A worker stores the rules that differ from its own, so an outage of the only worker with a rule deletes nothing, even across restarts. Equal rules are not stored, so a dead
   machine does not hold back a change of all the others.
-- A worker that restarts with other settings pins what its earlier ones kept, once it has the log. Its peers defer those deletions for 30 s after every worker has its log.
+- A worker that restarts with other settings pins what its earlier ones kept, once it has the log. So do the peers that stored its rule (M507). Its peers defer those deletions for 30 s after every worker has its log.
   Otherwise the last restart of a rolling change pins steps that the others have just deleted.
 
 |option|why not|

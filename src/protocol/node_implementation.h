@@ -62,14 +62,14 @@ struct Node::Implementation {
   PinReplicator pins{context, overlay, disk};
   AbandonedRunCleaner abandoned_runs{context, disk, ledger, checkpoint_manager, pins};
   FileReplicator shared_files{context, overlay, disk};
-  PolicyAdopter policy_adopter{context, overlay, disk, ledger};
+  PolicyAdopter policy_adopter{context, overlay, disk, ledger, checkpoint_manager};
   StopSaver stop_saver{context, overlay, ledger};
   StageInboxes inboxes = StageInboxes(context.GetStageCount(), {context, membership});
   Withdrawal withdrawal{context, membership, inboxes};
   ReplicaSet replicas{context, overlay, disk, ledger, checkpoint_manager, shared_files, inboxes};
   LeaderReporter reporter{context, overlay, disk, ledger, checkpoint_manager, replicas};
   StatusService status{context, overlay, disk, ledger, invalidations, inboxes};
-  PolicyMerger policy_merger{context, membership, status.roster()};
+  PolicyMerger policy_merger{context, membership, status.roster(), policy_adopter};
   TakeoverTimer takeover_timer{context, membership, ledger, status.roster()};
   SiteTracker sites{context, overlay, disk, ledger, status.roster()};
   NodeMetadata metadata{

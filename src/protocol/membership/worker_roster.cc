@@ -46,6 +46,7 @@ bool WorkerRoster::MergeEntries(const std::vector<RosterEntry>& entries) {
 
 void WorkerRoster::ForgetWorker(const WorkerName& name) {
   if (membership_.FindReachable(name) != nullptr) return;
+  context_.differing_rules.erase(name);
   if (const WorkerInfo* worker = membership_.FindRecord(name)) {
     forgotten_incarnations_[name] = worker->incarnation;
     context_.forgotten_workers.insert(name);

@@ -78,7 +78,8 @@ void NodeMetadata::OnStoreOpened(ByteSpan bytes) {
   context_.interrupted_process_count =
       std::clamp(saved_.interrupted_process_count, 0, kMinCrashLoopProcessCount);
   context_.resumed_stages = saved_.guest_stages;
-  context_.differing_rules.insert(saved_.differing_rules.begin(), saved_.differing_rules.end());
+  // If a reachable worker has another rule by now, PolicyMerger must see that change.
+  for (const auto& [name, rule] : saved_.differing_rules) context_.differing_rules[name] = rule;
   roster_.RestoreEntries(std::exchange(saved_.roster, {}));
   overlay_.dialer().AddSeedAddresses(saved_.addresses);
 }

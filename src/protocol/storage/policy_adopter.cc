@@ -1,11 +1,24 @@
 #include "protocol/storage/policy_adopter.h"
 
+#include "store/expiring_steps.h"
 #include "store/store.h"
 
 namespace farpipe {
 namespace {
 
 constexpr Duration kSurveyTimeout = seconds(10);
+// Other workers go on deleting by a peer's previous rule until the pins arrive. A step that it
+// retains for fewer further commits gets no pin, because another stage may have deleted it by then.
+constexpr int64_t kPinMarginCommitCount = 8;
+
+RetentionPolicy ReplaceRule(RetentionPolicy policy, const RetentionRule& rule) {
+  policy.commit_every = rule.commit_every;
+  policy.keep_last = rule.keep_last;
+  policy.snapshot_every = rule.snapshot_every;
+  policy.keep_snapshots = rule.keep_snapshots;
+  policy.max_history_count = rule.max_history_count;
+  return policy;
+}
 
 }  // namespace
 
@@ -24,9 +37,9 @@ Completion PolicyAdopter::PlanChange(Store& store, Step log_end) {
     }
   }
   return [this, change, log_end, is_damaged, write_error] {
+    initial_log_end_ = log_end;
     if (!change) return;
     change_ = change;
-    initial_log_end_ = log_end;
     is_policy_damaged_ = is_damaged;
     for (const Pin& pin : change->pins) undecided_steps_.emplace(pin.step);
     UpdateKeptSteps();
@@ -114,6 +127,38 @@ void PolicyAdopter::ConfirmPins(PolicyChange& change) {
   undecided_steps_.clear();
   UpdateKeptSteps();
   if (!change.pins.empty()) context_.RecordWarning(change.DescribePins());
+}
+
+bool PolicyAdopter::PinStepsOfPeer(const WorkerName& name, const RetentionRule& previous_rule,
+                                   const RetentionRule& rule) {
+  if (!disk_.IsOpen() || !context_.pins.IsLoaded() || !IsLastCommitKnown()) return false;
+  const Step commit_step = ledger_.GetCommittedStep();
+  PolicyChange change{.policy = ReplaceRule(context_.own_retention, rule),
+                      .previous = ReplaceRule(context_.own_retention, previous_rule)};
+  std::set<Step> stored_steps;
+  for (Stage stage; stage < Stage(context_.GetStageCount()); ++stage) {
+    for (const auto& [info, epoch] : checkpoints_.ListValid(stage)) {
+      if (info.step <= commit_step && !change.policy.origin_steps.contains(info.step)) {
+        stored_steps.insert(info.step);
+      }
+    }
+  }
+  // All workers that see the same change make the same pins, so one removal ends them.
+  const uint64_t tag = ComputeDigest(Serialize(std::vector{previous_rule, rule})).low;
+  for (const Step step :
+       ListExpiringSteps(change.policy, change.previous, stored_steps, commit_step)) {
+    change.pins.insert({step.value(), GetCurrentRunIndex(context_.options.history), tag});
+  }
+  const Step margin_end = commit_step + kPinMarginCommitCount * context_.retention.commit_every;
+  change.DropObsoletePins(std::min(margin_end, change.policy.final_step), context_.pins.entries());
+  if (change.pins.empty()) return true;
+  context_.pins.Merge(change.pins);
+  context_.RecordWarning(fmt::format(
+      "the checkpoints of {} steps from {} to {} were kept under the earlier [checkpoint] settings "
+      "of worker {}, and are now pinned; `farpipe pin` lists them, and its option --remove "
+      "releases them",
+      change.pins.size(), change.pins.begin()->step, change.pins.rbegin()->step, name));
+  return true;
 }
 
 void PolicyAdopter::ApplyChange(const WorkerRoster& roster) {

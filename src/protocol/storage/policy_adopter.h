@@ -4,6 +4,7 @@
 
 #include "protocol/membership/overlay.h"
 #include "protocol/membership/worker_roster.h"
+#include "protocol/storage/checkpoint_manager.h"
 #include "protocol/storage/disk.h"
 #include "protocol/storage/ledger.h"
 #include "store/retention_files.h"
@@ -16,14 +17,23 @@ namespace farpipe {
 // commit does not tell which steps are deleted, so every worker is asked.
 class PolicyAdopter {
  public:
-  PolicyAdopter(Context& context, Overlay& overlay, Disk& disk, const Ledger& ledger)
-      : context_(context), overlay_(overlay), disk_(disk), ledger_(ledger) {}
+  PolicyAdopter(Context& context, Overlay& overlay, Disk& disk, const Ledger& ledger,
+                const CheckpointManager& checkpoints)
+      : context_(context),
+        overlay_(overlay),
+        disk_(disk),
+        ledger_(ledger),
+        checkpoints_(checkpoints) {}
 
   // Runs on the disk thread, in the job that opens `store`. Its log ends at `log_end`.
   Completion PlanChange(Store& store, Step log_end);
   void OnRequest(const WorkerName& source, const StoredStagesRequest& request);
   void OnReply(const WorkerName& source, const StoredStagesReply& reply);
   void ApplyChange(const WorkerRoster& roster);
+  // Worker `name` has changed its rule, and may lack steps that this one has kept for the previous
+  // one. Returns false, and pins nothing, until the run's last commit is known.
+  bool PinStepsOfPeer(const WorkerName& name, const RetentionRule& previous_rule,
+                      const RetentionRule& rule);
 
  private:
   struct Survey {
@@ -47,6 +57,7 @@ class PolicyAdopter {
   Overlay& overlay_;
   Disk& disk_;
   const Ledger& ledger_;
+  const CheckpointManager& checkpoints_;
   std::optional<PolicyChange> change_;  // Empty while it is being written, and afterwards.
   Step initial_log_end_;
   bool is_policy_damaged_ = false;

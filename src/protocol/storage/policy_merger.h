@@ -4,6 +4,7 @@
 
 #include "protocol/membership/membership.h"
 #include "protocol/membership/worker_roster.h"
+#include "protocol/storage/policy_adopter.h"
 
 namespace farpipe {
 
@@ -12,8 +13,9 @@ namespace farpipe {
 // the same policy. See journal/bug-m413-mixed-retention.md.
 class PolicyMerger {
  public:
-  PolicyMerger(Context& context, const Membership& membership, const WorkerRoster& roster)
-      : context_(context), membership_(membership), roster_(roster) {}
+  PolicyMerger(Context& context, const Membership& membership, const WorkerRoster& roster,
+               PolicyAdopter& adopter)
+      : context_(context), membership_(membership), roster_(roster), adopter_(adopter) {}
 
   // Call it before anything uses Context::retention. Returns whether that has changed.
   bool UpdatePolicy();
@@ -21,14 +23,20 @@ class PolicyMerger {
  private:
   // Maintains Context::differing_rules and Context::absent_rules.
   void UpdateDifferingRules();
+  // Returns whether `rule` may replace the stored rule of worker `name`, whose steps it pins first.
+  bool RetireRule(const WorkerName& name, const RetentionRule& rule);
+  void InferRuleOfUnseenWorker();
   void ExpireRetiredPolicy();
 
   Context& context_;
   const Membership& membership_;
   const WorkerRoster& roster_;
-  std::optional<std::pair<uint64_t, size_t>> version_;  // Of the membership and the known rules.
-  Time next_update_time_ = Time::min();                 // Absent workers are forgotten in time.
-  Time retirement_deadline_ = Time::min();              // Of Context::retired_retention.
+  PolicyAdopter& adopter_;
+  std::optional<uint64_t> membership_version_;        // At the last update.
+  std::map<WorkerName, RetentionRule> merged_rules_;  // Context::differing_rules after it.
+  std::set<RetentionRule> attributed_rules_;          // All that Context::differing_rules has had.
+  Time next_update_time_ = Time::min();               // Absent workers are forgotten in time.
+  Time retirement_deadline_ = Time::min();            // Of Context::retired_retention.
   std::set<RetentionRule> reported_rules_;
 };
 

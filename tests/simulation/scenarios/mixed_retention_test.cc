@@ -1,5 +1,6 @@
 // Workers with different [checkpoint] settings, and what a finished run still has on its disks.
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "simulation/cluster.h"
@@ -11,6 +12,12 @@ namespace {
 
 const RuntimeSettings kSettings{
     .snapshot_every = 10, .keep_snapshots = 100, .rebalance_delay_ms = 0};
+const RuntimeSettings kLowSettings = [] {
+  RuntimeSettings settings = kSettings;
+  settings.keep_last = settings.keep_snapshots = 1;
+  settings.history_mib = 0;
+  return settings;
+}();
 
 class MixedRetentionTest : public testing::Test {
  protected:
@@ -84,7 +91,42 @@ class MixedRetentionTest : public testing::Test {
     return settings;
   }
 
-  const Oracle oracle_ = ComputeOracle(
+  // Only `d` keeps every snapshot; the other workers and later ones keep the newest.
+  Cluster& StartClusterWithOneHigherCount() {
+    Cluster& cluster = StartCluster({"a", "b", "c"}, kLowSettings);
+    cluster.RunUntilCommit(Step(14));
+    return cluster;
+  }
+
+  // Each of `names` drains, after a worker with a new name and an empty disk has joined its stage.
+  void ReplaceWorkers(const std::vector<WorkerName>& names) {
+    for (const WorkerName& name : names) {
+      WorkerConfig worker = cluster_->GetMachine(name).worker;
+      worker.name += "2";
+      Machine& machine = cluster_->AddMachine(std::move(worker));
+      machine.settings = kLowSettings;
+      cluster_->StartWorker(machine);
+    }
+    cluster_->RunFor(30s);
+    for (const WorkerName& name : names) {
+      Machine& machine = cluster_->GetMachine(name);
+      machine.process->GetNode().RequestDrain();
+      ASSERT_TRUE(cluster_->RunUntil([&] { return !machine.process; }, 120s));
+    }
+    for (const WorkerName& name : names) ASSERT_TRUE(StoresStep(name + "2", 10)) << name;
+    cluster_->RunFor(90s);
+  }
+
+  void LengthenRun() {
+    oracle_ = ComputeOracle(
+        CreateMinimalRun(2, "scalar", {"training.steps=600", "training.microbatches=2"}));
+  }
+
+  bool StoresStep(const WorkerName& name, int64_t step) {
+    return ListStoredSteps(name).contains({0, Step(step)});
+  }
+
+  Oracle oracle_ = ComputeOracle(
       CreateMinimalRun(2, "scalar", {"training.steps=60", "training.microbatches=2"}));
   std::optional<Cluster> cluster_;
 };
@@ -128,6 +170,79 @@ TEST_F(MixedRetentionTest, ARollingChangeKeepsTheEarlierSnapshotsAndEndsTheirRul
   ExpectMirroredMultiples(10, 40);
   ExpectMirroredMultiples(25, 50);
   EXPECT_TRUE(ListMirroredSteps().contains(60));
+}
+
+TEST_F(MixedRetentionTest, PeersPinWhatTheyKeptForAWorkerThatReturnsWithLowerSettings) {
+  Cluster& cluster = StartClusterWithOneHigherCount();
+  cluster.KillWorker(cluster.GetMachine("d"));
+  cluster.RunUntilCommit(Step(45));
+  cluster.GetMachine("d").settings = kLowSettings;
+  cluster.StartAllWorkers();
+  ExpectSafeEnd();
+  ExpectMirroredMultiples(10, 40);
+}
+
+TEST_F(MixedRetentionTest, RestartedPeersPinWhatTheyKeptForAWorkerThatReturnsWithLowerSettings) {
+  Cluster& cluster = StartClusterWithOneHigherCount();
+  cluster.KillWorker(cluster.GetMachine("d"));
+  cluster.RunUntilCommit(Step(45));
+  for (const char* name : {"a", "b", "c"}) cluster.KillWorker(cluster.GetMachine(name));
+  cluster.GetMachine("d").settings = kLowSettings;
+  cluster.StartAllWorkers();
+  ExpectSafeEnd();
+  ExpectMirroredMultiples(10, 40);
+}
+
+TEST_F(MixedRetentionTest, ReplacementsKeepTheRuleOfAnAbsentWorkerThatTheyHaveNotMet) {
+  LengthenRun();
+  Cluster& cluster = StartClusterWithOneHigherCount();
+  cluster.KillWorker(cluster.GetMachine("d"));
+  cluster.RunUntilCommit(Step(25));
+  ReplaceWorkers({"a", "b", "c"});
+  EXPECT_TRUE(StoresStep("a2", 10));
+  EXPECT_TRUE(StoresStep("c2", 10));
+}
+
+// The open bug M508. With two absent workers, a joiner cannot tell which one has the rule.
+TEST_F(MixedRetentionTest, ReplacementsKeepTheRuleOfOneOfTwoAbsentWorkers) {
+  LengthenRun();
+  Cluster& cluster = StartClusterWithOneHigherCount();
+  for (const char* name : {"b", "d"}) cluster.KillWorker(cluster.GetMachine(name));
+  cluster.RunUntilCommit(Step(25));
+  ASSERT_TRUE(StoresStep("a", 10));
+  ReplaceWorkers({"a", "c"});
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(StoresStep("a2", 10)) << "bug M508", "bug M508");
+}
+
+TEST_F(MixedRetentionTest, ForgettingAWorkerEndsItsRuleAfterARestartOfAllOthers) {
+  LengthenRun();
+  Cluster& cluster = StartClusterWithOneHigherCount();
+  cluster.KillWorker(cluster.GetMachine("d"));
+  cluster.RunFor(60s);
+  for (const char* name : {"a", "b", "c"}) RestartWorker(name, kLowSettings);
+  cluster.RunFor(60s);
+  ASSERT_TRUE(StoresStep("a", 10));
+  for (const char* name : {"a", "b", "c"}) {
+    cluster.GetMachine(name).process->GetNode().ForgetWorker("d");
+  }
+  EXPECT_TRUE(cluster.RunUntil([&] { return !StoresStep("a", 10); }, 60s));
+}
+
+// The open bug S504. The rule of `d` is applied to the steps before its start.
+TEST_F(MixedRetentionTest, ASnapshotThatWasNeverDueIsNotReportedAsUnmirrored) {
+  Cluster& cluster = StartCluster({}, {});
+  cluster.RunUntilCommit(Step(25));
+  WorkerConfig worker = cluster.GetMachine("d").worker;
+  worker.name = "e";
+  Machine& joiner = cluster.AddMachine(std::move(worker));
+  joiner.settings = CreateSettings(7);
+  cluster.StartWorker(joiner);
+  cluster.RunUntilCommit(Step(40));
+  cluster.KillWorker(joiner);
+  const Machine& machine = cluster.GetMachine("a");
+  ASSERT_TRUE(cluster.RunUntil([&] { return machine.outcome.has_value(); }, 900s));
+  const bool is_unmirrored = machine.outcome.value().is_unmirrored;
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_unmirrored) << "bug S504", "bug S504");
 }
 
 TEST_F(MixedRetentionTest, ASlowDiskDeletesWhatAShortForkHasAbandonedBeforeItsWorkerExits) {
