@@ -104,6 +104,7 @@ std::string FormatUnlistedSteps(const Json& steps) {
   std::map<int, std::vector<int64_t>> steps_by_run;
   for (const Json& id : steps) steps_by_run[id.at("run")].push_back(id.at("step"));
   std::vector<std::string> parts;
+  parts.reserve(steps_by_run.size());
   for (const auto& [run_index, run_steps] : steps_by_run) {
     parts.push_back(fmt::format("step {} of run {}", fmt::join(run_steps, ","), run_index));
   }
