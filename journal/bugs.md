@@ -496,12 +496,29 @@ those from 400 on in 074dfce0, and those from 500 on in the later work. [promise
 |R508|partly fixed|P285|A worker that was added to a copied cluster let the copy fork the archive. A running copy now refuses a fork, but a stopped `launch` with such a worker does not ([journal](bug-R502-copy-without-an-owner-file.md))|
 |R509|fixed|P285|R500 remained during an outage of the archive ([journal](bug-R500-fork-behind-the-archive.md))|
 |M504|fixed|P37|After the fix of M413, a joiner with a shorter `commit_every` made all workers delete the steps of their `keep_last`|
+|S505|open|P37|After a rolling change of `commit_every`, an automatic pin can have only one stage, so a mirrored run ends with status 5. Seen in 4 of 12 runs; the cause is not confirmed, and it has no test|
 |C401|fixed|-|libfaketime postponed a monotonic timer in `test_wall_clock_skew_and_jumps_affect_nothing`|
 |C402|fixed|-|`test_stop_through_a_new_worker_names_no_step_while_logs_are_unread` failed now and then, because of S400|
 |C404|fixed|-|`test_worker_that_was_away_keeps_only_what_was_pinned_meanwhile` waited for a log, and asserted on checkpoints|
 |C405|fixed|-|Tests shared secrets, so workers joined another test's run through a reused port|
 |C406|fixed|-|`test_thousands_of_snapshots_do_not_stall_a_run` and others failed once each ([journal](finding-flaky-tests.md))|
 |C500|fixed|-|Another process could take a port of the tests' S3 server before that had bound it|
+|M503|fixed|P153|An upgrade discards what 0.3.1 committed after a failed upgrade of a fork at a multiple of 256|
+|A507|fixed|P52|Ctrl-C or SIGTERM hangs `train` as process 1 of a container, and a healthy first step of over 10 s counts as stalled|
+|S503|fixed|P153|`verify` reports a divergence in a restored backup whose fork has passed the abandoned run's end|
+|M505|fixed|P152|Workers of 0.3.1 that are upgraded on unwritable disks never hand over an earlier run's tokenizer|
+|R510|fixed|P285|R509 remained for paused workers whose bucket accepted connections and did not answer|
+|F509|fixed|P49|After the fix of F405, the advice named a diverged step if the data was forked during the rise|
+|M506|fixed|P300|A worker said `Drained` while it had the only copy of unlisted abandoned steps|
+|F510|fixed|P44|`fork CONFIG` ignored a `[data]` table that mixed the values of two runs, and no start accepted that CONFIG|
+|M507|fixed|P37|A worker that was away and restarted with lower `[checkpoint]` settings made the others delete snapshots without a pin|
+|M508|partly fixed|P37|An absent worker's higher `[checkpoint]` settings are lost once all workers that met it are replaced. Fixed if it is the only absent worker that they have not met ([journal](bug-M508-replacements-lose-an-absent-rule.md)). Test: `MixedRetentionTest.ReplacementsKeepTheRuleOfOneOfTwoAbsentWorkers`|
+|S504|open|P37|A joiner with another `snapshot_every` that leaves again ends a mirrored run with status 5 ([journal](bug-S504-snapshot-that-was-never-due.md)). Test: `MixedRetentionTest.ASnapshotThatWasNeverDueIsNotReportedAsUnmirrored`|
+|A509|fixed|P37|After a restart of the cluster, `forget` did not end a worker's `[checkpoint]` settings|
+|M510|fixed|P289|Restarted workers counted an archive with a damaged final step as a site|
+|H500|fixed|P1|A joiner that contradicted a step which a lone replica had already committed was the only suspect, so there was no rollback advice once that replica died. Still none if it dies before the contradiction is reported (from reading the code)|
+|A510|fixed|B4|If the start order gave the whole share to a site's only worker behind a slow link, it never withdrew, and every commit waited for its total (3.5 s instead of 0.1 s)|
+|A511|open|B4|A withdrawn worker behind 1 Mbit/s got no mirror in 180 s (1 of 80 stressed runs, mode mixed). Inferred, not traced: each new leader restarts with the newest snapshot. No fix was tried, and it has no expected-failure test.|
 
 ## Promises that conflict
 

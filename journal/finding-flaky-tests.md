@@ -31,5 +31,7 @@ A third CI run failed in `test_a_stale_paused_minority_does_not_fork_alone`, mos
 | `test_stop_names_only_the_worker_that_it_missed`, `test_stop_ends_both_sides_of_a_partition` | [S501](bug-S501-stop-misses-a-confirmation.md) | In the product |
 | `test_a_stale_paused_minority_does_not_fork_alone` | C400, which was not fixed yet | In the product and the test |
 | `test_a_replay_continues_from_the_archive` | It named the worker that downloads a state, but either may | In the test |
-| `test_step_names_the_abandoned_pin_after_a_later_fork` | Its fork's origin expired while the test was delayed | In the test |
+| `test_step_names_the_abandoned_pin_after_a_later_fork` | Its fork's origin expired while the test was delayed | In the test. Its second fork must still come before step 350, which 1 of 24 stressed runs missed |
+| `test_advice_names_a_suspect_that_died_before_the_third_result` (in other runs) | H500 | In the product |
+| `test_a_replica_behind_a_slow_link_loses_its_stage` (in other runs) | A510, a limit that assumed one order of the starts, and A511 | In the product and the test. A511 is open: 1 of 80 runs |
 | `test_debian_package_depends_on_the_base_system_only` | That run's copy of the build had no packaging files | None needed |

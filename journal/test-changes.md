@@ -490,10 +490,13 @@ Models that wrote none of these changes read the diffs. Rows that they found wea
 | `StoreTest.ReadersTakeEveryDamagedOrMissingRecordFromTheCopy` | No longer skips the empty file | Stricter |
 | `TransportTest.MismatchIsNamedOnBothSides` | Expects `kOtherSecret` for another secret | As strict |
 | `test_released_runs.py`, `test_imported_settings.py` | The new tensor names and tokenizer class | As strict |
+| `MixedBackupTest` | Its runs have complete definitions | As strict |
 
 | test | why it was weaker | repair |
 | --- | --- | --- |
 | `RandomMirrorTest` | It accepts the new end with unchecked copies and status 5, without comparing it with the state | As the review proposed, the final step must then be on the disks, and a restart of all workers must check the copies |
 | `test_subspace_exports.py` | Its edited exports had only the earlier tensor names | It runs with both, which a second review found stricter |
 | `test_finished_workers_report_and_then_mirror_a_new_pin` | A lone restart now has status 5 with or without the pin, so two assertions cannot fail because of it | None. The full restart and the export from each site are unchanged |
-| `test_a_fork_resumes_with_every_copy_of_a_record_damaged` | A rebuilt record lacks `listed_steps`, and one checksum was compared with itself | REPAIR_PENDING |
+| `test_a_fork_resumes_with_every_copy_of_a_record_damaged` | A rebuilt record lacks `listed_steps`, and one checksum was compared with itself | The checksum now comes from a separate fork, and a new test asserts that the abandoned steps stay |
+| `test_drain_hands_over_a_new_pin_of_an_abandoned_step` | It also accepts M506's last line, which names an unlisted step | None. That line also needs the complete handover, and the export is checked as before |
+| `test_a_replica_behind_a_slow_link_loses_its_stage` | Its limit of 6 updates assumed one order of the starts. It now omits the backlog of a late replica, for which no commit waits, and the steps that an early one computes itself | A new `WithdrawalTest` has the limit of 6 for the latter, in one order. The test with real processes remains looser there |
