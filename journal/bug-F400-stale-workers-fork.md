@@ -9,7 +9,7 @@
 **Fix.** `MayBeStale` and the three checks around it are gone. Each worker reports its roster (`RosterReport`), and `ForkQuorum` decides from those alone; the table is in [the manual](../docs/steering.md#absent-workers). It decides after the first round, and again under the lease, just before the switch. The other half of the fix is that a fork deletes [only what its command listed](unlisted-abandoned-steps.md).
 
 - **Met since the start.** A switch to a fork restarts the process, so `AdoptedRun` carries the names that it had met. Otherwise every second fork beside a dead machine would need `--fork-at`.
-- **Empty workers.** Beside an absent worker that nobody has met, those that started without a roster do not count. One stale worker and two new ones are no majority against two others.
+- **Empty workers.** Those that started without a roster count only if they have met every absent worker (F508). One stale worker and two new ones are no majority against two others.
 - **A refusal is no absence.** An error from a worker that still answers on its route ends the command. `--force` turns it into a warning, except for the lease.
 - **Two commands at once.** The lease for a fork is exclusive. Two majorities share a worker, so at most one command succeeds. One that fails releases its lease.
 - **A shortened log.** `CheckLogHasLastStep` ran only if the first contact was paused. It now runs for every fork without `--fork-at`.

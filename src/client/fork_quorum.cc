@@ -20,7 +20,13 @@ bool WereAllMet(const std::vector<KnownWorker>& workers) {
 }  // namespace
 
 void ForkQuorum::AddReport(const WorkerName& reporter, RosterReport report) {
-  for (const KnownWorker& worker : std::exchange(report.workers, {})) AddKnownWorker(worker);
+  std::vector<WorkerName> met_names;
+  for (const KnownWorker& worker : std::exchange(report.workers, {})) {
+    AddKnownWorker(worker);
+    if (worker.was_met) met_names.push_back(worker.name);
+  }
+  std::ranges::sort(met_names);
+  met_names_[reporter] = std::move(met_names);
   AddKnownWorker({.name = reporter, .was_met = true});
   reports_[reporter] = std::move(report);
 }
@@ -45,20 +51,30 @@ bool ForkQuorum::HasReport(bool RosterReport::*property, bool value) const {
                              [&](const auto& entry) { return entry.second.*property == value; });
 }
 
+bool ForkQuorum::HasMetAll(const WorkerName& reporter,
+                           const std::vector<KnownWorker>& absent_workers) const {
+  return std::ranges::all_of(absent_workers, [&](const KnownWorker& worker) {
+    return std::ranges::binary_search(met_names_.at(reporter), worker.name);
+  });
+}
+
 std::string ForkQuorum::FindForceReason(const std::vector<KnownWorker>& absent_workers) const {
-  const bool were_all_met = WereAllMet(absent_workers);
   // Two majorities share a worker, but it may have been restored from a backup in between.
   if (!HasReport(&RosterReport::is_advancing) &&
-      (!were_all_met || HasReport(&RosterReport::is_running, false))) {
+      (!WereAllMet(absent_workers) || HasReport(&RosterReport::is_running, false))) {
     return fmt::format(
         "the workers that answer are paused or have not reached every stage since their start, and "
         "{} may have a later fork",
         JoinNames(absent_workers));
   }
-  // A worker that started with an empty directory knows nothing about the time before that.
-  const ptrdiff_t voter_count = std::ranges::count_if(
-      reports_, [&](const auto& entry) { return were_all_met || entry.second.has_stored_roster; });
-  if (voter_count > std::ssize(absent_workers)) return "";
+  // The absent workers do not count a new worker that they have never met, so they may be a
+  // majority of those that they know.
+  const ptrdiff_t voter_count = std::ranges::count_if(reports_, [&](const auto& entry) {
+    return entry.second.has_stored_roster || HasMetAll(entry.first, absent_workers);
+  });
+  // At a tie they are no such majority, so a replacement may break it.
+  const bool breaks_tie = voter_count < std::ssize(reports_) && WereAllMet(absent_workers);
+  if (voter_count + (breaks_tie ? 1 : 0) > std::ssize(absent_workers)) return "";
   return fmt::format(
       "the workers that answer are only {} of the {} known ones{}, and {} may be only cut off, and "
       "have later commits or a later fork",

@@ -25,12 +25,15 @@ class ForkQuorum {
 
  private:
   bool HasReport(bool RosterReport::*property, bool value = true) const;
+  // Whether `reporter` has itself met every absent worker since its start.
+  bool HasMetAll(const WorkerName& reporter, const std::vector<KnownWorker>& absent_workers) const;
   // These return why a fork needs that option, or an empty string.
   std::string FindForceReason(const std::vector<KnownWorker>& absent_workers) const;
   std::string FindStepReason(const std::vector<KnownWorker>& absent_workers) const;
 
   std::map<WorkerName, KnownWorker> known_workers_;
-  std::map<WorkerName, RosterReport> reports_;  // Without their `workers`.
+  std::map<WorkerName, RosterReport> reports_;               // Without their `workers`.
+  std::map<WorkerName, std::vector<WorkerName>> met_names_;  // By reporter, sorted.
 };
 
 }  // namespace farpipe

@@ -170,12 +170,16 @@ void Node::Implementation::DispatchFrames() {
   for (const auto& [peer, frame] : std::exchange(frames, {})) {
     try {
       for (Packet& packet : overlay.OnFrame(peer, frame)) {
-        if (HoldsAnyOf<Subscription>(packet.message) &&
-            (MustSaveMembers() || !deferred_subscriptions.empty())) {
-          deferred_subscriptions.push_back(std::move(packet));
-        } else {
-          DispatchPacket(std::move(packet), frame.payload);
+        if (const auto* subscription = std::get_if<Subscription>(&packet.message)) {
+          if (MustDeferSubscription(packet.source, *subscription)) {
+            deferred_subscriptions.push_back(std::move(packet));
+            continue;
+          }
+          // A whole subscription supersedes those.
+          std::erase_if(deferred_subscriptions,
+                        [&](const Packet& deferred) { return deferred.source == packet.source; });
         }
+        DispatchPacket(std::move(packet), frame.payload);
       }
     } catch (const Error& error) {
       context.RecordWarning(fmt::format("closing the session with {}: {}", peer, error.what()));
@@ -191,6 +195,21 @@ bool Node::Implementation::MustSaveMembers() const {
   };
   return metadata.HasUnsavedMember() &&
          (ledger.GetAgreedStep() > Step(0) || std::ranges::any_of(replicas.replicas(), has_update));
+}
+
+// A joiner that has its state from another worker is in that one's stored roster. It needs this
+// worker's results, and the other replicas wait for its own.
+bool Node::Implementation::MustDeferSubscription(const WorkerName& source,
+                                                 const Subscription& subscription) const {
+  if (subscription.base_sequence &&
+      std::ranges::count(deferred_subscriptions, source, &Packet::source) > 0) {
+    return true;
+  }
+  if (!MustSaveMembers() || metadata.IsMemberSaved(source)) return false;
+  const auto is_state = [](const ObjectRequest& request) {
+    return request.key.kind == ObjectKind::kState;
+  };
+  return !metadata.HasSavedMember() || std::ranges::any_of(subscription.requests, is_state);
 }
 
 void Node::Implementation::DispatchDeferredSubscriptions() {

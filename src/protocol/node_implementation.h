@@ -33,9 +33,10 @@ struct Node::Implementation {
   void DispatchPacket(Packet packet, const SharedBytes& payload);
   void DispatchFrames();
   void DispatchLoopbackPackets();
-  // The node then neither serves objects nor saves checkpoints. After a crash, it would not know
-  // the member that may have continued the run from its states.
+  // The node then saves no checkpoints, and serves states only to its stored members. After a
+  // crash, it would not know the member that may have continued the run from its states.
   bool MustSaveMembers() const;
+  bool MustDeferSubscription(const WorkerName& source, const Subscription& subscription) const;
   void DispatchDeferredSubscriptions();
   void MergeOwnExclusions();
   void ApplyExclusions();

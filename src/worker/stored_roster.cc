@@ -2,13 +2,27 @@
 
 #include "protocol/storage/node_metadata.h"
 #include "store/store_reader.h"
+#include "store/stored_record.h"
 
 namespace farpipe {
+namespace {
+
+std::optional<StoreMetadata> ReadMetadataOrCopy(const std::filesystem::path& state_directory) {
+  const StoreReader reader(GetPosixFileSystem(), state_directory);
+  const std::filesystem::path copy_path = state_directory / kFindingsName;
+  try {
+    if (std::optional<StoreMetadata> metadata = reader.ReadMetadata()) return metadata;
+  } catch (const DamageError&) {
+    if (!GetPosixFileSystem().Exists(copy_path)) throw;
+  }
+  return reader.ReadMetadata(copy_path);
+}
+
+}  // namespace
 
 void AddStoredRoster(const std::filesystem::path& state_directory, Digest directory_id,
                      RosterReport& report) try {
-  const std::optional<StoreMetadata> metadata =
-      StoreReader(GetPosixFileSystem(), state_directory).ReadMetadata();
+  const std::optional<StoreMetadata> metadata = ReadMetadataOrCopy(state_directory);
   if (!metadata) return;
   for (const RosterEntry& entry : NodeMetadata::ParseRoster(metadata->content, directory_id)) {
     report.workers.push_back(

@@ -4,6 +4,7 @@ import shutil
 
 import pytest
 from fork_helpers import ALL_SNAPSHOTS, format_overrides, read_runs, run_fork
+from known_bugs import expect_failure
 from launched_run import ENDLESS_RUN, wait_until
 from worker_cluster import FixedAddressGroup
 
@@ -63,6 +64,56 @@ def test_restarted_workers_do_not_fork_without_options(run):
     wait_for_training(group, "ab")
     assert_refusal(group, "a", "c may have later commits")
     assert group.fork("a", LONGER_RUN, "--fork-at", step) == step
+
+
+def test_worker_at_the_address_of_an_absent_one_still_counts_it(run):
+    """F506. The second start reads the roster that was stored at b's address."""
+    group = start_group(run)
+    group.stop_workers("a")
+    group.addresses["a"], group.addresses["b"] = group.addresses["b"], group.addresses["a"]
+    for _ in range(2):
+        group.start("a", 0)
+        group.wait_for_step("a", len(group.read_commits("a")) + 10)
+        wait_for_training(group, "a")
+        assert_refusal(group, "a", "only 1 of the 3 known ones, and b, c may be")
+        group.stop_workers("a")
+
+
+@pytest.mark.parametrize("is_missing", [False, True])
+def test_worker_with_damaged_metadata_still_counts_the_absent_ones(run, is_missing):
+    """F507."""
+    group = start_group(run)
+    group.stop_workers("a")
+    path = group.get_directory("a") / "metadata"
+    content = bytearray(path.read_bytes())
+    content[len(content) // 2] ^= 1
+    path.write_bytes(content)
+    if is_missing:
+        path.unlink()
+    group.start("a", 0)
+    group.wait_for_step("a", len(group.read_commits("a")) + 10)
+    wait_for_training(group, "a")
+    assert_refusal(group, "a", "only 1 of the 3 known ones, and b, c may be")
+
+
+def test_replacements_do_not_complete_a_majority(run):
+    """F508. b and c, if they were only cut off, would be 2 of the 3 workers that they know."""
+    group = start_group(run)
+    group.kill("b", "c")
+    wait_for_training(group, "a")
+    group.start_workers(dict.fromkeys("de", 0), join="a")
+    wait_for_training(group, "ade")
+    assert_refusal(group, "a", "only 1 of the 3 known ones (without the new workers)")
+
+    for name in "de":
+        wait_until(lambda: (group.get_directory(name) / "audit_findings").exists(),
+                   f"{name} has stored its roster")
+    group.kill("d", "e")
+    group.start_workers(dict.fromkeys("de", 0), join="a")
+    wait_for_training(group, "ade")
+    result = group.query("fork", "a", *format_overrides(LONGER_RUN))
+    with expect_failure("F508"):
+        assert result.returncode == 1 and "(without the new workers)" in result.stderr, result
 
 
 def test_majority_forks_twice_without_a_dead_worker_and_without_options(run):

@@ -98,6 +98,22 @@ TEST_F(ForkQuorumTest, EmptyWorkersDoNotCompleteTheMajorityOfAStaleWorker) {
   EXPECT_EQ(FindRequiredOptions(), kBothOptions);
 }
 
+// F508: b and c are 2 of the 3 workers that they know.
+TEST_F(ForkQuorumTest, ReplacementsDoNotCountAgainstWorkersThatTheyHaveNotMet) {
+  AddReports("a", State::kTraining, "abcde", "", /*has_stored_roster=*/false);
+  AddReports("de", State::kTraining, "ade", "bc", /*has_stored_roster=*/false);
+  EXPECT_EQ(FindRequiredOptions(), kForceOption);
+  AddReports("de", State::kTraining, "abcde", "", /*has_stored_roster=*/false);
+  EXPECT_EQ(FindRequiredOptions(), kNoOption);
+}
+
+TEST_F(ForkQuorumTest, ReplacementOfOneOfTwoWorkersBreaksTheTie) {
+  AddReports("a", State::kTraining, "abd", "", /*has_stored_roster=*/false);
+  EXPECT_EQ(FindRequiredOptions(), kBothOptions);
+  AddReports("d", State::kTraining, "ad", "b", /*has_stored_roster=*/false);
+  EXPECT_EQ(FindRequiredOptions(), kNoOption);
+}
+
 TEST_F(ForkQuorumTest, WorkerThatStopsAnsweringNoLongerCounts) {
   AddReports("ab", State::kTraining, "abc");
   EXPECT_EQ(FindRequiredOptions(), kNoOption);

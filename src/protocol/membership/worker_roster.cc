@@ -97,6 +97,10 @@ bool WorkerRoster::IsForgotten(const WorkerInfo& worker) const {
 }
 
 std::vector<RosterEntry> WorkerRoster::ListAbsentWorkers() const {
+  return ListAbsentWorkers(/*includes_replaced=*/false);
+}
+
+std::vector<RosterEntry> WorkerRoster::ListAbsentWorkers(bool includes_replaced) const {
   std::vector<RosterEntry> entries;
   for (const RosterEntry& entry : restored_entries_) {
     if (membership_.FindRecord(entry.name) == nullptr) entries.push_back(entry);
@@ -116,12 +120,18 @@ std::vector<RosterEntry> WorkerRoster::ListAbsentWorkers() const {
   for (const WorkerInfo* worker : membership_.ListReachable()) {
     used_addresses.emplace(worker->address, worker->site);
   }
-  std::erase_if(entries, [&](const RosterEntry& entry) {
-    const bool is_replaced = used_addresses.contains({entry.address, entry.site});
-    return (is_replaced || milliseconds(entry.absence_ms) > kMaxListedAbsence) &&
-           membership_.FindLeader(entry.stage) != nullptr;
-  });
-  return entries;
+  std::vector<RosterEntry> listed_entries;
+  for (RosterEntry& entry : entries) {
+    if (membership_.FindLeader(entry.stage) != nullptr) {
+      if (milliseconds(entry.absence_ms) > kMaxListedAbsence) continue;
+      if (used_addresses.contains({entry.address, entry.site})) {
+        if (!includes_replaced) continue;
+        entry.has_left = true;  // So that no takeover waits for it after a restart.
+      }
+    }
+    listed_entries.push_back(std::move(entry));
+  }
+  return listed_entries;
 }
 
 RosterReport WorkerRoster::CreateReport() const {
@@ -136,7 +146,7 @@ RosterReport WorkerRoster::CreateReport() const {
 }
 
 std::vector<RosterEntry> WorkerRoster::ListEntriesToStore() const {
-  std::vector<RosterEntry> entries = ListAbsentWorkers();
+  std::vector<RosterEntry> entries = ListAbsentWorkers(/*includes_replaced=*/true);
   for (const WorkerInfo* worker : membership_.ListReachable()) {
     if (worker->name != context_.GetName()) entries.push_back(CreateEntry(*worker));
   }

@@ -18,6 +18,8 @@ class WorkerRoster {
       : context_(context), membership_(membership) {}
 
   void RestoreEntries(const std::vector<RosterEntry>& entries);
+  // Includes the workers whose address another one has now, as having left: they may have later
+  // commits.
   std::vector<RosterEntry> ListEntriesToStore() const;
   // Also maintains Context::forgotten_workers and Context::unseen_worker_count.
   void UpdateAbsences();
@@ -38,6 +40,7 @@ class WorkerRoster {
 
  private:
   bool IsForgotten(const WorkerInfo& worker) const;
+  std::vector<RosterEntry> ListAbsentWorkers(bool includes_replaced) const;
 
   Context& context_;
   const Membership& membership_;

@@ -1,5 +1,7 @@
 #include "protocol/storage/node_metadata.h"
 
+#include <algorithm>
+
 #include "base/serialize.h"
 #include "store/store.h"
 
@@ -9,6 +11,13 @@ namespace {
 constexpr size_t kMaxAddressCount = 32;
 constexpr Duration kAddressInterval = milliseconds(500);
 constexpr Duration kIntervalPerWorker = milliseconds(10);  // Bounds the CPU time for the roster.
+
+std::vector<size_t> ComputeNameHashes(const std::vector<RosterEntry>& roster) {
+  std::vector<size_t> hashes(roster.size());
+  std::ranges::transform(roster, hashes.begin(), std::hash<WorkerName>(), &RosterEntry::name);
+  std::ranges::sort(hashes);
+  return hashes;
+}
 
 }  // namespace
 
@@ -26,6 +35,10 @@ NodeMetadata::Contents NodeMetadata::ParseContents(ByteSpan bytes, Digest direct
 bool NodeMetadata::HasUnsavedMember() const {
   return member_version_ != overlay_.membership().member_version() && disk_.IsOpen() &&
          disk_.IsRetryDue() && !disk_.IsHung();
+}
+
+bool NodeMetadata::IsMemberSaved(const WorkerName& name) const {
+  return std::ranges::binary_search(saved_name_hashes_, std::hash<WorkerName>()(name));
 }
 
 void NodeMetadata::RestoreUnauditedSteps() {
@@ -80,6 +93,7 @@ void NodeMetadata::OnStoreOpened(ByteSpan bytes) {
   context_.resumed_stages = saved_.guest_stages;
   // If a reachable worker has another rule by now, PolicyMerger must see that change.
   for (const auto& [name, rule] : saved_.differing_rules) context_.differing_rules[name] = rule;
+  saved_name_hashes_ = ComputeNameHashes(saved_.roster);
   roster_.RestoreEntries(std::exchange(saved_.roster, {}));
   overlay_.dialer().AddSeedAddresses(saved_.addresses);
 }
@@ -146,14 +160,15 @@ void NodeMetadata::SaveChanges(bool is_urgent) {
   contents.unaudited_steps = unaudited_steps_.steps();
   contents.machine_key = GetOwnMachineKey();
   is_saving_ = true;
-  const bool has_findings = !contents.invalidations.empty() || !contents.suspicions.empty() ||
-                            contents.suspicions != saved_.suspicions ||
-                            contents.known_sites != saved_.known_sites ||
-                            !unaudited_steps_.IsSaved();
+  // Without its roster, a worker with damaged metadata could be forked alone.
+  const bool needs_copy = !contents.invalidations.empty() || !contents.suspicions.empty() ||
+                          contents.suspicions != saved_.suspicions ||
+                          contents.known_sites != saved_.known_sites ||
+                          !unaudited_steps_.IsSaved() || roster_digest != saved_roster_digest_;
   disk_.Submit(
-      [this, contents, roster_digest, has_findings, member_version,
+      [this, contents, roster_digest, needs_copy, member_version,
        version = unaudited_steps_.version()](Store& store) -> Completion {
-        store.SaveMetadata(Serialize(contents), has_findings);
+        store.SaveMetadata(Serialize(contents), needs_copy);
         return [this, contents, roster_digest, member_version, version] {
           member_version_ = member_version;
           unaudited_steps_.ReportSavedVersion(version);
@@ -161,6 +176,7 @@ void NodeMetadata::SaveChanges(bool is_urgent) {
           saved_ = contents;
           saved_.roster = std::vector<RosterEntry>();
           saved_roster_digest_ = roster_digest;
+          saved_name_hashes_ = ComputeNameHashes(contents.roster);
         };
       },
       [this, member_version](const std::string& error) {

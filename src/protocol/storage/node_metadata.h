@@ -36,6 +36,9 @@ class NodeMetadata {
 
   // Whether the stored roster may lack a member, and the disk can be expected to store it.
   bool HasUnsavedMember() const;
+  // Whether the stored roster has `name`.
+  bool IsMemberSaved(const WorkerName& name) const;
+  bool HasSavedMember() const { return !saved_name_hashes_.empty(); }
 
   // `bytes` is StoreMetadata::content. Throws Error if it is malformed.
   static std::vector<RosterEntry> ParseRoster(ByteSpan bytes, Digest directory_id) {
@@ -87,6 +90,7 @@ class NodeMetadata {
   SiteTracker& sites_;
   Contents saved_;  // Without its roster, which grows with the cluster.
   Digest saved_roster_digest_ = ComputeDigest(Serialize(std::vector<RosterEntry>()));
+  std::vector<size_t> saved_name_hashes_;        // Of that roster, sorted.
   std::optional<MachineId> earlier_machine_id_;  // Of this machine, before its last reboot.
   uint64_t member_version_ = 0;  // Membership::member_version of the last attempt that has ended.
   bool is_saving_ = false;

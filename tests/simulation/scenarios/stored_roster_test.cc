@@ -38,6 +38,24 @@ TEST_P(StoredRosterTest, WorkerStoresAJoinerBeforeThatHasItsState) {
   cluster.RunUntilCommit(Step(10));
 }
 
+// A508: while a1 stores the joiner, the other replicas need its results.
+TEST_P(StoredRosterTest, JoinBesideASlowDiskDoesNotStallCommits) {
+  const Oracle oracle = ComputeFenmarkOracle(200, 4, 1);
+  Scenario scenario = CreateFenmarkScenario(oracle);
+  scenario.config.runtime.rebalance_delay_ms = 0;
+  scenario.config.runtime.disk_timeout_ms = 3'600'000;
+  scenario.config.cluster.workers = {
+      {"a0", 0, "east"}, {"a1", 0, "east"}, {"a2", 0, "east"}, {"a3", 0, "east"}};
+  Cluster cluster(std::move(scenario), oracle, GetParam());
+  for (const char* name : {"a0", "a1", "a2"}) cluster.StartWorker(cluster.GetMachine(name));
+  cluster.RunUntilCommit(Step(5));
+  Machine& slow_machine = cluster.GetMachine("a1");
+  slow_machine.disk_delay = 600s;
+  cluster.StartWorker(cluster.GetMachine("a3"));
+  cluster.RunUntilCommit(Step(25));
+  EXPECT_FALSE(HasStoredMember(slow_machine, "a3"));
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, StoredRosterTest, testing::Range<uint64_t>(1, 4));
 
 }  // namespace

@@ -1,0 +1,15 @@
+# F507: A stale worker with damaged metadata forks alone
+
+**Found by** an independent model's test of the fix of F400.
+
+**How it showed.** With one flipped bit in `metadata`, or without that file, one of three workers took the cluster from step 1,153 to 143 by a plain `fork`.
+
+**Cause.** The roster was only in `metadata`. Its copy, `audit_findings`, was written only for findings, and an empty roster has no absent workers.
+
+**Fix.** Each change of the roster writes the copy too, as does a process's first write. A worker that has not joined its run also falls back to the copy (`AddStoredRoster`).
+
+**Cost.** A second small write for each change of the roster.
+
+**Not covered.** A worker that loses both files, and then meets no peer, still takes itself for the only one.
+
+**Test.** `test_worker_with_damaged_metadata_still_counts_the_absent_ones`.
