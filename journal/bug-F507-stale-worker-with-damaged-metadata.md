@@ -10,6 +10,6 @@
 
 **Cost.** A second small write for each change of the roster.
 
-**Not covered.** A worker that loses both files, and then meets no peer, still takes itself for the only one.
+**Not covered.** A worker that loses both files, and then meets no peer, still takes itself for the only one. `test_worker_without_both_copies_of_its_roster_does_not_fork_alone` shows that.
 
 **Test.** `test_worker_with_damaged_metadata_still_counts_the_absent_ones`.

@@ -96,6 +96,19 @@ def test_worker_with_damaged_metadata_still_counts_the_absent_ones(run, is_missi
     assert_refusal(group, "a", "only 1 of the 3 known ones, and b, c may be")
 
 
+def test_worker_without_both_copies_of_its_roster_does_not_fork_alone(run):
+    group = start_group(run)
+    group.stop_workers("a")
+    for file_name in ["metadata", "audit_findings"]:
+        (group.get_directory("a") / file_name).unlink()
+    group.start("a", 0)
+    group.wait_for_step("a", len(group.read_commits("a")) + 10)
+    wait_for_training(group, "a")
+    result = group.query("fork", "a", *format_overrides(LONGER_RUN))
+    with expect_failure("F507"):
+        assert result.returncode == 1 and "--force" in result.stderr, result
+
+
 def test_replacements_do_not_complete_a_majority(run):
     """F508. b and c, if they were only cut off, would be 2 of the 3 workers that they know."""
     group = start_group(run)
