@@ -26,6 +26,7 @@ class ExemptionChecker {
   // and stage 0 first saved it at `save_time`. A worker must have been draining then, or it is one
   // of the first steps of a takeover, or a fault has interrupted the run just after it.
   bool AllowsEarlyCommit(Step step, Time update_time, Time save_time) const;
+  bool HasDrainEndedSince(Time time) const { return drain_end_time_ >= time; }
   // Throws Violation if `machine` has given up its home stage without a failed job, a crash loop,
   // or a link to another site.
   void CheckWithdrawal(const Machine& machine) const;

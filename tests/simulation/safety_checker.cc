@@ -197,15 +197,24 @@ Step SafetyChecker::FindCheckpointStep(Step step) const {
 Step SafetyChecker::FindCommittingStep(Step log_end) const {
   const Step step = FindCheckpointStep(GetCommitStep() + 1);
   if (step <= log_end) return step;
-  const std::vector<Digest>& digests = oracle_.GetCommit(log_end).state_digests;
-  const Time* save_time = FindOrNull(first_save_times_, digests.front());
+  const Time* save_time =
+      FindOrNull(first_save_times_, oracle_.GetCommit(log_end).state_digests.front());
   if (save_time == nullptr) return step;
-  Time update_time{};
-  for (const Digest digest : digests) {
-    if (const Time* time = FindOrNull(first_update_times_, digest))
-      update_time = std::max(update_time, *time);
-  }
-  return exemptions_.AllowsEarlyCommit(log_end, update_time, *save_time) ? log_end : step;
+  const auto find_update_time = [&](Step updated_step) {
+    Time update_time{};
+    if (updated_step < Step(1)) return update_time;
+    for (const Digest digest : oracle_.GetCommit(updated_step).state_digests) {
+      if (const Time* time = FindOrNull(first_update_times_, digest))
+        update_time = std::max(update_time, *time);
+    }
+    return update_time;
+  };
+  // A leader orders the saves of that many steps after the agreed one, and an order is not revoked.
+  const Time order_time = find_update_time(log_end - kMaxUncommittedSteps);
+  return exemptions_.HasDrainEndedSince(order_time) ||
+                 exemptions_.AllowsEarlyCommit(log_end, find_update_time(log_end), *save_time)
+             ? log_end
+             : step;
 }
 
 // A log lacks the interval that is being committed, and may lack two whose appends are pending. A
