@@ -519,6 +519,10 @@ those from 400 on in 074dfce0, and those from 500 on in the later work. [promise
 |H500|fixed|P1|A joiner that contradicted a step which a lone replica had already committed was the only suspect, so there was no rollback advice once that replica died. Still none if it dies before the contradiction is reported (from reading the code)|
 |A510|fixed|B4|If the start order gave the whole share to a site's only worker behind a slow link, it never withdrew, and every commit waited for its total (3.5 s instead of 0.1 s)|
 |A511|open|B4|A withdrawn worker behind 1 Mbit/s got no mirror in 180 s (1 of 80 stressed runs, mode mixed). Inferred, not traced: each new leader restarts with the newest snapshot. No fix was tried, and it has no expected-failure test.|
+|F506|fixed|P366|A stale worker at an absent peer's address forgot that peer, and forked alone|
+|F507|partly fixed|P366|A stale worker with damaged or missing `metadata` forked alone. It still does if `audit_findings` is lost too. Test: `test_worker_without_both_copies_of_its_roster_does_not_fork_alone`|
+|F508|partly fixed|P46, P366|Replacements completed a majority against workers that did not know them, so two sides forked. They still do after their restart, or at a tie on both sides. Test: `test_replacements_do_not_complete_a_majority`|
+|A508|fixed|P112|After the fix of F402, a join beside one slow or blocked disk stopped all commits|
 
 ## Promises that conflict
 

@@ -21,6 +21,6 @@ No run had a wrong digest. The fixes of the last four rows' finds have had no in
 - A worker keeps only 128 absent workers after 10 minutes, so a large cut-off minority may count as a majority for a fork.
 - A relay repeats `stop`, `pin --remove` and `fork` to a restarted worker.
 - A worker apparently missed a divergence just after a live fork, and kept dialling its exited peers (seen once).
-- Lasting read errors on an abandoned pin kept a run in `mirroring` (seen once).
+- Lasting read errors on an abandoned pin kept a run in `mirroring` (seen once). On the final step they gave status 0, because a received file counts as verified without a read.
 - With `assistant_only_loss`, a step without answers reports a loss of 0, and a slow bucket makes `status` report hung jobs.
 - A stored worker with the wrong secret now trains alone, as a cut-off worker does, and warns.
