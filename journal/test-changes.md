@@ -498,6 +498,6 @@ Models that wrote none of these changes read the diffs. Rows that they found wea
 | `test_subspace_exports.py` | Its edited exports had only the earlier tensor names | It runs with both, which a second review found stricter |
 | `test_finished_workers_report_and_then_mirror_a_new_pin` | A lone restart now has status 5 with or without the pin, so two assertions cannot fail because of it | None. The full restart and the export from each site are unchanged |
 | `test_a_fork_resumes_with_every_copy_of_a_record_damaged` | A rebuilt record lacks `listed_steps`, and one checksum was compared with itself | The checksum now comes from a separate fork, and a new test asserts that the abandoned steps stay |
-| The simulator's `FindCommittingStep` | It allowed a commit ahead of `commit_every` for 10 s after a drain. Seed 1660 has steps of 8 s, and its leaders had ordered step 7 during the drain, two steps ahead. The checker took that commit for one of step 8, which had no copies yet. It now also allows the two steps after the last one that was computed before a drain ended | None. Such a commit must still have all the copies of the commit rule |
+| The simulator's `FindCommittingStep` | It allowed a commit ahead of `commit_every` for 10 s after a drain. Seed 1660 has steps of 8 s, and its leaders had ordered step 7 during the drain, two steps ahead. The checker took that commit for one of step 8, which had no copies yet. It now also allows the two steps after the last one that was computed before a drain ended | None. An independent review found the product right, and the check of copies as strict. The check of the interval is slightly looser: a replay after a drain may commit any of those steps early. Recording each drain's range of steps would close that |
 | `test_drain_hands_over_a_new_pin_of_an_abandoned_step` | It also accepts M506's last line, which names an unlisted step | None. That line also needs the complete handover, and the export is checked as before |
 | `test_a_replica_behind_a_slow_link_loses_its_stage` | Its limit of 6 updates assumed one order of the starts. It now omits the backlog of a late replica, for which no commit waits, and the steps that an early one computes itself | A new `WithdrawalTest` has the limit of 6 for the latter, in one order. The test with real processes remains looser there |
