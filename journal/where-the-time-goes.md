@@ -420,3 +420,11 @@ These machines have 4 or 8 cores. The sending rows are shares of one core, and t
 Sums and updates take a fifth of the machines' time, and the last ones end 14 s after the next step has begun. 551 to 626 forward tasks run for 512 needed, against 904 to 948 with release 0.3.1.
 
 On an idle Zen 5 machine with 8 cores, the final `plan --predict-only --lan-mbit-per-second 600` predicts 25.1 s per step. The earlier run on Zen 5 took 29.4 s. It was not run on Zen 4.
+
+## The speed work of issue 52
+
+The questions, written before any machine was started:
+
+14. On 24 machines, why is the gain over 074dfce0 smaller than under `launch`? What is the CPU time outside the tasks spent on, and how much would overlapping steps gain at most?
+15. On 498 machines, what does today's code wait for before its first commit (A405), and are three sites still slower than one (A406)? One machine cannot give so many workers a core each.
+16. What do the changes gain on 24, 192 and 498 machines, and does the main job's loss hold over its 400 steps?
