@@ -10,6 +10,8 @@
 
 **Cost.** A second small write for each change of the roster.
 
-**Not covered.** A worker that loses both files, and then meets no peer, still takes itself for the only one. `test_worker_without_both_copies_of_its_roster_does_not_fork_alone` shows that.
+**Both files.** A store that has commits and neither file records the loss, before it writes new metadata. Its worker then needs `--force` and `--fork-at`, until a neighbour with a commit and an intact roster
+has answered, or for the 24 hours after which the lost entries would have expired. An empty worker that joins it inherits that state, because it knows no more.
+A run with a single worker that loses both files needs those options too: its directory cannot be told from a stale one.
 
-**Test.** `test_worker_with_damaged_metadata_still_counts_the_absent_ones`.
+**Tests.** `test_worker_without_both_copies_of_its_roster_does_not_fork_alone`, `ForkQuorumTest.LostRosterNeedsBothOptionsUntilAnIntactOneAnswers` and `test_worker_with_damaged_metadata_still_counts_the_absent_ones`.

@@ -10,6 +10,10 @@
 
 **Cost.** If more than half of the workers are replaced at once, `fork` needs `--force` for 24 hours.
 
-**Still open.** Two equal halves can both fork if each has a replacement. Refusing that made `--force` necessary after the replacement of one of two workers, which `test_run_finishes_with_a_damaged_abandoned_pin` forks without it. Also, a replacement counts once it has restarted, because the stored roster does not say which workers it has met. That needs a stored mark for each entry.
+**Restarts.** A stored entry says whether its worker is known only from another's roster (`RosterEntry::is_second_hand`), so a restart does not make a replacement count. Entries of earlier releases count as met.
 
-**Tests.** `ForkQuorumTest.ReplacementsDoNotCountAgainstWorkersThatTheyHaveNotMet`, and `test_replacements_do_not_complete_a_majority`, whose last check shows the restart.
+**Ties.** With a replacement on each side, both halves broke the tie. Now only the half with the lowest name does, unless the other has drained, been forgotten or lost its address to a replacement.
+Refusing every tie made `--force` necessary after any replacement of one of two workers. No rule can accept both halves: a dead worker cannot be told from one that is cut off with a replacement of its own.
+So after the death of the lower name of two, `fork` needs `farpipe forget` or `--force`.
+
+**Tests.** `ForkQuorumTest.ReplacementsDoNotCountAgainstWorkersThatTheyHaveNotMet`, `test_replacements_do_not_complete_a_majority`, `RestartedReplacementsCountOnlyAgainstWorkersThatTheyHaveMet` and `HalfWithoutTheLowestNameBreaksTheTieOnlyIfTheOtherHasLeft`.

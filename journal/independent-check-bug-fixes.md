@@ -16,11 +16,11 @@ No run had a wrong digest. The fixes of the last four rows' finds have had no in
 
 **The upgrade.** All 14 stored runs continue and fork with equal digests, and their 81 stored steps export equal tensors. The script that compares them reports a difference nevertheless, because it hashes `model.safetensors`, whose tensors now have another order.
 
+**Examined leads.** Read errors on the final step and on an abandoned pin are [M520](bug-M520-unreadable-mirror.md), and the limit of 128 absent workers is [F520](bug-F520-evicted-workers.md).
+A relay repeats `stop`, `pin --remove` and `fork` to a restarted worker, but only within the timeout of that one query. By the code, that loses nothing: a removal names the pins' tags, and a fork has the history that its majority accepted.
+
 **Leads that nobody has examined.**
 
-- A worker keeps only 128 absent workers after 10 minutes, so a large cut-off minority may count as a majority for a fork.
-- A relay repeats `stop`, `pin --remove` and `fork` to a restarted worker.
 - A worker apparently missed a divergence just after a live fork, and kept dialling its exited peers (seen once).
-- Lasting read errors on an abandoned pin kept a run in `mirroring` (seen once). On the final step they gave status 0, because a received file counts as verified without a read.
 - With `assistant_only_loss`, a step without answers reports a loss of 0, and a slow bucket makes `status` report hung jobs.
 - A stored worker with the wrong secret now trains alone, as a cut-off worker does, and warns.

@@ -3,6 +3,7 @@
 #include <sys/stat.h>
 
 #include <algorithm>
+#include <mutex>
 
 #include "store/files.h"
 #include "store/stored_record.h"
@@ -11,6 +12,9 @@ namespace farpipe {
 namespace {
 
 namespace fs = std::filesystem;
+
+// No directory has this inode or this path.
+constexpr const char* kUnknownIdentity = "0\ncopy\n";
 
 // Returns the two lines of the file.
 std::pair<std::string, std::string> ReadIdentity(const fs::path& directory) {
@@ -48,7 +52,31 @@ void CheckDirectoriesOwnArchive(const std::vector<fs::path>& state_directories,
       kArchiveOwnerName);
 }
 
+bool InheritArchiveOwnership(const fs::path& state_directory, bool has_owning_peer) try {
+  const fs::path file = state_directory / kArchiveOwnerName;
+  if (has_owning_peer && !GetPosixFileSystem().Exists(file))
+    RecordDirectoryIdentity(state_directory);
+  return GetPosixFileSystem().Exists(file) && !IsCopiedDirectory(state_directory);
+} catch (const Error&) {
+  return false;  // The node reports a failed disk.
+}
+
+void PropagateCopyMark(const std::vector<fs::path>& state_directories) {
+  FileSystem& file_system = GetPosixFileSystem();
+  const auto copy = std::ranges::find_if(state_directories, IsCopiedDirectory);
+  if (copy == state_directories.end()) return;
+  for (const fs::path& directory : state_directories) {
+    const fs::path file = directory / kArchiveOwnerName;
+    if (!ReadTextIfPresent(file_system, file).value_or("").empty() &&
+        !IsCopiedDirectory(directory)) {
+      ReplaceTextFile(file_system, file, kUnknownIdentity);
+    }
+  }
+}
+
 void RecordDirectoryIdentity(const fs::path& state_directory) try {
+  static std::mutex mutex;  // The archiver and InheritArchiveOwnership share the temporary file.
+  const std::lock_guard lock(mutex);
   const auto [inode, path] = ReadIdentity(state_directory);
   const fs::path file = state_directory / kArchiveOwnerName;
   if (ReadTextIfPresent(GetPosixFileSystem(), file) == inode + path) return;

@@ -19,7 +19,7 @@ constexpr std::chrono::seconds kUploadTimeout{10};
 constexpr std::chrono::milliseconds kPollInterval{200};
 
 // Returns the steps that the archive's own pins retain, also after it has received all removals.
-std::set<StepId> ListRetainedSteps(const ArchiveStatus& archive, const PinInventory& inventory) {
+std::set<StepId> ListArchivedPins(const ArchiveStatus& archive, const PinInventory& inventory) {
   std::set<StepId> steps;
   for (const Pin& pin : ListActivePins(archive.pins)) {
     if (inventory.pins.contains(CreateRemoval(pin))) continue;
@@ -34,7 +34,7 @@ ArchiveStatus WaitForWorkers(const PinHolders::ArchiveStatusFetcher& fetch_statu
   for (const auto deadline = std::chrono::steady_clock::now() + kUploadTimeout;;) {
     ArchiveStatus archive = fetch_status();
     if (archive.location.empty() || std::chrono::steady_clock::now() >= deadline ||
-        (std::ranges::includes(ListRetainedSteps(archive, inventory), steps) &&
+        (std::ranges::includes(ListArchivedPins(archive, inventory), steps) &&
          std::ranges::includes(archive.steps, steps))) {
       return archive;
     }
@@ -92,7 +92,7 @@ ArchivedPinReport ReportArchivedPins(const PinTargets& targets,
                                              : UploadPins(FindArchiveLocation(targets), inventory);
   ArchivedPinReport report;
   if (archive.location.empty()) return report;
-  const std::set<StepId> retained_steps = ListRetainedSteps(archive, inventory);
+  const std::set<StepId> retained_steps = ListArchivedPins(archive, inventory);
   std::vector<Step> confirmed_steps;
   std::map<std::string, std::vector<Step>> missing_steps;  // By the missing part.
   for (const StepId id : steps) {

@@ -17,15 +17,28 @@ bool WereAllMet(const std::vector<KnownWorker>& workers) {
   return std::ranges::all_of(workers, &KnownWorker::was_met);
 }
 
+// Holds for at most one of two halves. Both are sorted by name. A worker that has left has
+// restarted if it runs again, and so has not met this side since its start.
+bool WinsTie(const std::vector<WorkerName>& voters,
+             const std::vector<KnownWorker>& absent_workers) {
+  return !voters.empty() && WereAllMet(absent_workers) &&
+         (voters.front() < absent_workers.front().name ||
+          std::ranges::all_of(absent_workers, &KnownWorker::has_left));
+}
+
 }  // namespace
 
 void ForkQuorum::AddReport(const WorkerName& reporter, RosterReport report) {
   std::vector<WorkerName> met_names;
+  std::vector<WorkerName> second_hand_names;
   for (const KnownWorker& worker : std::exchange(report.workers, {})) {
     AddKnownWorker(worker);
     if (worker.was_met) met_names.push_back(worker.name);
+    if (worker.is_second_hand) second_hand_names.push_back(worker.name);
   }
   std::ranges::sort(met_names);
+  std::ranges::sort(second_hand_names);
+  second_hand_names_[reporter] = std::move(second_hand_names);
   met_names_[reporter] = std::move(met_names);
   AddKnownWorker({.name = reporter, .was_met = true});
   reports_[reporter] = std::move(report);
@@ -51,11 +64,21 @@ bool ForkQuorum::HasReport(bool RosterReport::*property, bool value) const {
                              [&](const auto& entry) { return entry.second.*property == value; });
 }
 
-bool ForkQuorum::HasMetAll(const WorkerName& reporter,
-                           const std::vector<KnownWorker>& absent_workers) const {
+// A stored roster lacks the workers that have expired in it, but not yet in another one.
+bool ForkQuorum::IsVoter(const WorkerName& reporter,
+                         const std::vector<KnownWorker>& absent_workers) const {
   return std::ranges::all_of(absent_workers, [&](const KnownWorker& worker) {
-    return std::ranges::binary_search(met_names_.at(reporter), worker.name);
+    return std::ranges::binary_search(met_names_.at(reporter), worker.name) ||
+           (reports_.at(reporter).has_stored_roster &&
+            !std::ranges::binary_search(second_hand_names_.at(reporter), worker.name));
   });
+}
+
+bool ForkQuorum::MayLackWorkers() const {
+  return HasReport(&RosterReport::is_lost) && std::ranges::none_of(reports_, [](const auto& entry) {
+           const RosterReport& report = entry.second;
+           return !report.is_lost && (report.has_commit || report.has_stored_roster);
+         });
 }
 
 std::string ForkQuorum::FindForceReason(const std::vector<KnownWorker>& absent_workers) const {
@@ -69,11 +92,13 @@ std::string ForkQuorum::FindForceReason(const std::vector<KnownWorker>& absent_w
   }
   // The absent workers do not count a new worker that they have never met, so they may be a
   // majority of those that they know.
-  const ptrdiff_t voter_count = std::ranges::count_if(reports_, [&](const auto& entry) {
-    return entry.second.has_stored_roster || HasMetAll(entry.first, absent_workers);
-  });
-  // At a tie they are no such majority, so a replacement may break it.
-  const bool breaks_tie = voter_count < std::ssize(reports_) && WereAllMet(absent_workers);
+  std::vector<WorkerName> voters;
+  for (const auto& [name, report] : reports_) {
+    if (IsVoter(name, absent_workers)) voters.push_back(name);
+  }
+  const ptrdiff_t voter_count = std::ssize(voters);
+  // At a tie they are no such majority, so a replacement may break it on one side.
+  const bool breaks_tie = voter_count < std::ssize(reports_) && WinsTie(voters, absent_workers);
   if (voter_count + (breaks_tie ? 1 : 0) > std::ssize(absent_workers)) return "";
   return fmt::format(
       "the workers that answer are only {} of the {} known ones{}, and {} may be only cut off, and "
@@ -91,6 +116,15 @@ std::string ForkQuorum::FindStepReason(const std::vector<KnownWorker>& absent_wo
 }
 
 void ForkQuorum::CheckRequest(const ForkRequest& request, Step last_step) const {
+  if (MayLackWorkers() && !(request.is_forced && request.step)) {
+    throw Error(
+        "the workers that answer have lost their list of the run's workers with the files "
+        "`metadata` "
+        "and `audit_findings`, so others may have later commits or a later fork. Name or start "
+        "those "
+        "too. If there are none, add --force and --fork-at STEP; the last commit here is step {}",
+        last_step);
+  }
   const std::vector<KnownWorker> absent_workers = ListAbsentWorkers();
   if (absent_workers.empty()) return;
   const std::string force_reason = FindForceReason(absent_workers);

@@ -22,12 +22,7 @@ StoredMirror::StoredMirror(const Config& config, const std::filesystem::path& ou
     all_sites_.Merge(inventory);
   }
   const Step final_step(config.definition.training.steps);
-  // Without a recorded policy, no snapshot is known to be retained.
-  RetentionPolicy policy =
-      all_sites_.policy.value_or(RetentionPolicy{.snapshot_every = final_step.value() + 1});
-  policy.final_step = final_step;
-  policy.origin_steps = ListOriginSteps(all_sites_.history);
-  retained_steps_ = ListRetainedSteps(policy, all_sites_.history, all_sites_.pins, final_step);
+  retained_steps_ = all_sites_.ListRetainedSteps(final_step, final_step);
 }
 
 std::string StoredMirror::DescribeMissingCopy() const {

@@ -1,5 +1,6 @@
 #include "fork/directory_fork.h"
 
+#include "archive/directory_owner.h"
 #include "fork/archive_check.h"
 #include "fork/history_repair.h"
 #include "fork/legacy_definition.h"
@@ -93,6 +94,8 @@ ForkResult ForkDirectory(const ForkRequest& request) {
     }
   }
   if (request.is_dry_run) return result;
+  // A worker that was added since the copy has used the archive, and would upload this fork.
+  PropagateCopyMark(directories);
   plan.WriteFileLists(output_directory);
   plan.WriteChatTemplate(output_directory, result.history);
   directories.push_back(output_directory);

@@ -62,6 +62,7 @@ void Node::ForgetWorker(const WorkerName& name) {
 RosterReport Node::CreateRosterReport() const {
   RosterReport report = implementation_->status.roster().CreateReport();
   report.is_restored = implementation_->disk.IsOpen();
+  report.has_commit = implementation_->ledger.GetAgreedStep() > Step(0);
   report.is_running = !implementation_->context.options.is_paused;
   return report;
 }
@@ -146,6 +147,13 @@ const TrafficCounters& Node::GetSentBytes() const { return implementation_->over
 
 const std::set<RetentionRule>& Node::GetPeerRules() const {
   return implementation_->context.retention.peer_rules;
+}
+
+void Node::MarkArchiveOwner() { implementation_->context.owns_archive = true; }
+
+bool Node::ReachesArchiveOwner() const {
+  return std::ranges::any_of(implementation_->membership.ListReachable(),
+                             &WorkerInfo::owns_archive);
 }
 
 Step Node::GetCommittedStep() const { return implementation_->ledger.GetCommittedStep(); }

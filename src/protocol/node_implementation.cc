@@ -66,7 +66,9 @@ void Node::Implementation::OnStoreOpened(const StoreContents& contents) {
                        contents.missing_steps, contents.earlier_commits);
   checkpoint_manager.OnStoreOpened(contents.checkpoints);
   checkpoint_manager.SetUnreadablePaths(contents.unreadable_paths);
-  metadata.OnStoreOpened(contents.metadata);
+  metadata.OnStoreOpened(contents.metadata, contents.is_metadata_lost);
+  policy_adopter.DropPinsOfOtherRules(metadata.GetStoredRules());
+  policy_merger.OnStoreOpened(metadata.GetStoredRetentionHistory());
   context.RecordEvent({.kind = EventKind::kStart,
                        .stage = context.options.stage,
                        .step = ledger.GetDurableStep(),

@@ -70,7 +70,7 @@ struct Node::Implementation {
   ReplicaSet replicas{context, overlay, disk, ledger, checkpoint_manager, shared_files, inboxes};
   LeaderReporter reporter{context, overlay, disk, ledger, checkpoint_manager, replicas};
   StatusService status{context, overlay, disk, ledger, invalidations, inboxes};
-  PolicyMerger policy_merger{context, membership, status.roster(), policy_adopter};
+  PolicyMerger policy_merger{context, membership, ledger, status.roster(), policy_adopter};
   TakeoverTimer takeover_timer{context, membership, ledger, status.roster()};
   SiteTracker sites{context, overlay, disk, ledger, status.roster()};
   NodeMetadata metadata{

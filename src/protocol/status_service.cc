@@ -108,21 +108,35 @@ RelayedPeers ListRelayedPeers(const Overlay& overlay) {
 }  // namespace
 
 void StatusService::OnRosterUpdate(const RosterUpdate& update) {
-  if (!roster_.MergeEntries(update.entries)) return;
+  if (context_.retention_history)
+    context_.retention_history->MergeChanges(update.retention_changes);
+  if (!roster_.MergeUpdate(update)) return;
   for (auto& [peer, received] : roster_requests_) received.is_answered = false;
 }
 
 void StatusService::ExchangeRosters() {
   if (!disk_.IsReady()) return;
+  const bool has_commit = ledger_.GetAgreedStep() > Step(0);
+  const bool has_new_changes =
+      context_.retention_history && context_.retention_history->changes != sent_changes_;
+  if (has_new_changes) sent_changes_ = context_.retention_history->changes;
+  for (auto& [peer, received] : roster_requests_) {
+    received.is_answered &= !has_new_changes;
+    if (!std::exchange(received.is_merged, true) &&
+        roster_.MergeLossAge(received.request, has_commit)) {
+      asked_peers_.clear();
+    }
+  }
   for (const WorkerName& peer : overlay_.ListFloodPeers()) {
     if (overlay_.membership().FindReachable(peer) != nullptr && asked_peers_.insert(peer).second) {
-      overlay_.Send(peer, roster_.CreateRequest());
+      overlay_.Send(peer, roster_.CreateRequest(has_commit));
     }
   }
   for (auto& [peer, received] : roster_requests_) {
     if (std::exchange(received.is_answered, true)) continue;
     RosterUpdate update = roster_.AnswerRequest(received.request);
-    if (!update.entries.empty()) overlay_.Send(peer, std::move(update));
+    update.retention_changes = sent_changes_;
+    if (update != RosterUpdate()) overlay_.Send(peer, std::move(update));
   }
 }
 

@@ -46,6 +46,7 @@ class StatusService {
   struct ReceivedRequest {
     RosterRequest request;
     bool is_answered = false;
+    bool is_merged = false;
   };
 
   void ExchangeRosters();
@@ -67,6 +68,7 @@ class StatusService {
   WorkerRoster roster_{context_, overlay_.membership()};
   std::set<WorkerName> asked_peers_;  // For their rosters, in the current sessions.
   std::map<WorkerName, ReceivedRequest> roster_requests_;
+  std::set<RetentionChange> sent_changes_;
   Time next_tracking_time_ = Time::min();
   std::map<WorkerName, Time> close_times_;
   Time poll_until_ = Time::min();

@@ -69,16 +69,29 @@ bool PinInventory::IsComplete(StepId id) const {
   return stages.contains(id) && stages.at(id).size() >= stage_count;
 }
 
+std::map<StepId, RetentionReason> PinInventory::ListRetainedSteps(Step final_step,
+                                                                  Step commit_step) const {
+  // Without a recorded policy, no snapshot is known to be retained.
+  RetentionPolicy known_policy = policy.value_or(RetentionPolicy{.snapshot_every = INT64_MAX});
+  known_policy.final_step = final_step;
+  known_policy.origin_steps = ListOriginSteps(history);
+  return farpipe::ListRetainedSteps(known_policy, history, pins, commit_step);
+}
+
 // The policy says nothing about what an earlier run has deleted, except for the origins.
 bool PinInventory::IsRetainedByPolicy(StepId id) const {
   const int current_index = GetCurrentRunIndex(history);
-  if (!IsCurrent(id)) return false;
-  if (ListOriginSteps(history).contains(id.step)) return true;
-  if (!policy || id.run_index != current_index || !commit_steps.contains(current_index)) {
-    return false;
+  Step commit_step = history.empty() ? Step(0) : history.back().fork_step;
+  if (commit_steps.contains(current_index)) {
+    commit_step = std::max(commit_step, commit_steps.at(current_index));
   }
-  const Step commit_step = commit_steps.at(current_index);
-  return id.step > Step(0) && id.step <= commit_step && policy->IsCheckpointStep(id.step) &&
+  if (!IsCurrent(id) || id.step == Step(0) || id.step > commit_step) return false;
+  const auto steps = ListRetainedSteps(policy ? policy->final_step : Step(0), commit_step);
+  if (const auto entry = steps.find(id); entry != steps.end()) {
+    return entry->second != RetentionReason::kSnapshot || id.run_index == current_index;
+  }
+  // `keep_last` retains further steps, which need no mirror.
+  return policy && id.run_index == current_index && policy->IsCheckpointStep(id.step) &&
          policy->IsRetained(id.step, commit_step);
 }
 

@@ -7,7 +7,7 @@
 
 #include "store/file_system.h"
 #include "store/pins.h"
-#include "store/retention_policy.h"
+#include "store/retained_steps.h"
 
 namespace farpipe {
 
@@ -31,7 +31,9 @@ struct PinInventory {
   // Whether `id` is in the lineage of the current run.
   bool IsCurrent(StepId id) const { return IsInLine(history, id.run_index, id.step); }
   bool IsComplete(StepId id) const;
-  // Whether `policy` retains the step, so that workers outside this inventory may hold it.
+  // See farpipe::ListRetainedSteps.
+  std::map<StepId, RetentionReason> ListRetainedSteps(Step final_step, Step commit_step) const;
+  // Whether the run retains the step, so that workers outside this inventory may hold it.
   bool IsRetainedByPolicy(StepId id) const;
   // Returns the stored steps for which IsUnlistedStep holds, the uncommitted ones too.
   std::set<StepId> ListUnlistedSteps() const;

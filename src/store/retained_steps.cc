@@ -17,12 +17,8 @@ std::map<StepId, RetentionReason> ListRetainedSteps(const RetentionPolicy& polic
     if (pin.run_index <= run_index) add_step(pin.run_index, Step(pin.step), RetentionReason::kPin);
   }
   for (const Step step : policy.origin_steps) add_step(run_index, step, RetentionReason::kOrigin);
-  for (const int64_t interval : policy.ListSnapshotIntervals()) {
-    for (Step step(interval); step <= commit_step; step = step + interval) {
-      if (policy.IsRetainedSnapshot(step, commit_step)) {
-        add_step(run_index, step, RetentionReason::kSnapshot);
-      }
-    }
+  for (const Step step : policy.ListRetainedSnapshots(commit_step)) {
+    add_step(run_index, step, RetentionReason::kSnapshot);
   }
   return steps;
 }

@@ -97,6 +97,16 @@ RetentionRule RetentionPolicy::GetRule() const {
           std::min(max_history_count, kMaxHistoryCount)};
 }
 
+RetentionPolicy RetentionPolicy::ReplaceRule(const RetentionRule& rule) const {
+  RetentionPolicy policy = *this;
+  policy.commit_every = rule.commit_every;
+  policy.keep_last = rule.keep_last;
+  policy.snapshot_every = rule.snapshot_every;
+  policy.keep_snapshots = rule.keep_snapshots;
+  policy.max_history_count = rule.max_history_count;
+  return policy;
+}
+
 RetentionPolicy RetentionPolicy::AddRules(std::set<RetentionRule> rules) const {
   RetentionPolicy policy = *this;
   std::erase_if(rules,
@@ -142,6 +152,31 @@ bool RetentionPolicy::IsRetainedSnapshot(Step step, Step commit_step) const {
          std::ranges::any_of(peer_rules, [&](const RetentionRule& rule) {
            return RetainsSnapshot(rule, step, commit_step);
          });
+}
+
+// Visits only the candidates of each rule, because a long run has deleted most of its snapshots.
+std::set<Step> RetentionPolicy::ListRetainedSnapshots(Step commit_step) const {
+  std::set<Step> steps;
+  const auto add_steps = [&](const auto& rule) {
+    const int64_t newest_index = commit_step.value() / rule.snapshot_every;
+    const auto add_index = [&](int64_t index) {
+      const Step step(index * rule.snapshot_every);
+      if (index > 0 && IsRetainedSnapshot(step, commit_step)) steps.insert(step);
+    };
+    for (int64_t age = 0; age < std::min(rule.keep_snapshots, newest_index); ++age) {
+      add_index(newest_index - age);
+    }
+    if (newest_index > 0) add_index(1);
+    // The newest two snapshots of a level are among the last four multiples of 2^level.
+    for (int level = 0; level < CountLevels(newest_index); ++level) {
+      for (int64_t age = 0; age < 4; ++age) {
+        add_index(((newest_index >> level) - age) * (int64_t{1} << level));
+      }
+    }
+  };
+  add_steps(*this);
+  std::ranges::for_each(peer_rules, add_steps);
+  return steps;
 }
 
 bool RetentionPolicy::IsRetained(Step step, Step commit_step) const {

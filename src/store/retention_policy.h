@@ -33,6 +33,8 @@ struct RetentionPolicy {
 
   // Requires that `peer_rules` is empty.
   RetentionRule GetRule() const;
+  // Returns this policy with the values of `rule`.
+  RetentionPolicy ReplaceRule(const RetentionRule& rule) const;
   // Returns the policy that saves and keeps what this one or any of `rules` does. It depends only
   // on the set of all these rules. Requires that `peer_rules` is empty.
   RetentionPolicy AddRules(std::set<RetentionRule> rules) const;
@@ -49,6 +51,8 @@ struct RetentionPolicy {
   // retained never is at a later `commit_step`.
   bool IsRetained(Step step, Step commit_step) const;
   bool IsRetainedSnapshot(Step step, Step commit_step) const;
+  // The periodic snapshots up to `commit_step` for which IsRetainedSnapshot holds.
+  std::set<Step> ListRetainedSnapshots(Step commit_step) const;
   // The number of further checkpoint steps after which `keep_last` no longer covers `step`.
   int64_t CountCommitsUntilExpiry(Step step, Step commit_step) const;
   // Of the whole run.

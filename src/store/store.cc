@@ -33,10 +33,12 @@ ReadResult ClassifyRead(const std::function<void()>& read_file, std::vector<std:
   }
 }
 
-// Sets `contents.metadata`, unless the copy is missing or damaged.
+// Sets `contents.metadata`, unless the copy is missing or damaged. An empty copy records a loss.
 void ReadFindings(const StoreReader& reader, Digest run_id, StoreContents& contents) try {
   std::optional<StoreMetadata> copy = reader.ReadMetadata(reader.GetDirectory() / kFindingsName);
-  if (copy && copy->run_id == run_id) contents.metadata = std::move(copy->content);
+  if (!copy || copy->run_id != run_id) return;
+  contents.metadata = std::move(copy->content);
+  contents.is_metadata_lost = contents.metadata.empty();
 } catch (const DamageError& error) {
   contents.damage_reports.emplace_back(error.what());
 }
@@ -64,7 +66,7 @@ StoreContents Store::Open(size_t max_recent_commits, Step first_required_step) {
   // These checks precede every change, so that a refused directory stays as it was.
   StoreContents contents;
   const bool has_metadata = VerifyMetadata(contents);
-  if (!has_metadata) ReadFindings(reader_, run_id_, contents);
+  if (contents.metadata.empty()) ReadFindings(reader_, run_id_, contents);
   try {
     PrepareRunDirectory();
   } catch (const FileError& error) {
@@ -94,6 +96,7 @@ StoreContents Store::Open(size_t max_recent_commits, Step first_required_step) {
   CommitLogScan scan = unprepared_reader_
                            ? reader().ScanCommits(run_id_, visit_record, first_required_step)
                            : commit_log_.Scan(run_id_, visit_record, first_required_step);
+  contents.is_metadata_lost |= !has_metadata && contents.metadata.empty() && last_step > Step(0);
   contents.recent_commits.assign(recent_commits.begin(), recent_commits.end());
   if (!scan.damage_report.empty()) contents.damage_reports.push_back(scan.damage_report);
   std::vector<std::filesystem::path> damaged_paths =
@@ -105,7 +108,7 @@ StoreContents Store::Open(size_t max_recent_commits, Step first_required_step) {
   }
 
   pending_repair_ = [this, damaged_paths, scan, has_metadata, first_required_step,
-                     metadata = contents.metadata]() mutable {
+                     metadata = contents.metadata, is_lost = contents.is_metadata_lost]() mutable {
     RemoveTemporaryFiles();  // First, because it frees space.
     if (unprepared_reader_) {
       PrepareRunDirectory();
@@ -125,7 +128,9 @@ StoreContents Store::Open(size_t max_recent_commits, Step first_required_step) {
     file_system_.SyncDirectory(reader_.GetDirectory() / kRunsDirectoryName);
     file_system_.SyncDirectory(reader_.GetDirectory());
     commit_log_.Recover(scan);
-    if (!has_metadata) WriteMetadata(reader_.GetMetadataPath(), metadata);
+    if (has_metadata) return;
+    if (is_lost) WriteMetadata(reader_.GetDirectory() / kFindingsName, {});
+    WriteMetadata(reader_.GetMetadataPath(), metadata);
   };
   try {
     if (!unprepared_reader_) RunPendingRepair();

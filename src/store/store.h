@@ -30,7 +30,9 @@ struct StoreContents {
   std::vector<std::filesystem::path> unreadable_paths;  // Checkpoints with an I/O error.
   std::string write_error;                              // Set if the changes of Open failed.
   Bytes metadata;                                       // The last SaveMetadata, or empty.
-  std::vector<std::string> damage_reports;              // One per file that failed verification.
+  // The directory had commits when it lost both copies, and SaveMetadata has not been called since.
+  bool is_metadata_lost = false;
+  std::vector<std::string> damage_reports;  // One per file that failed verification.
 };
 
 // One state directory: immutable checkpoints, the commit logs and a small metadata file. A method

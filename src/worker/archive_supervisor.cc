@@ -1,5 +1,6 @@
 #include "worker/archive_supervisor.h"
 
+#include "archive/directory_owner.h"
 #include "archive/run_record_writer.h"
 #include "store/state_directories.h"
 #include "trainer/archived_run.h"
@@ -59,11 +60,24 @@ Task<> ArchiveSupervisor::WatchNode(NodeRunner& runner) {
   download_thread_.emplace("download");
   SpawnTask(services_.io_context.get_executor(), FollowArchivedForks());
   SpawnTask(services_.io_context.get_executor(), ShortenReplays(runner));
+  SpawnTask(services_.io_context.get_executor(), ShareOwnership(runner));
   for (; !services_.exit.HasBegun(); co_await SleepFor(kWatchInterval)) {
     archiver_->SetPeerRules(runner.node().GetPeerRules());
     if (archiver_->OnCommit(runner.node().GetCommittedStep())) {
       LimitUploadRate(runner.GetNodeForInput().GetStatus(/*polls_leaders=*/false));
     }
+  }
+}
+
+// During an outage of the archive, a new worker cannot learn from it that its run is the original.
+Task<> ArchiveSupervisor::ShareOwnership(NodeRunner& runner) {
+  for (; !services_.exit.HasBegun(); co_await SleepFor(kWatchInterval)) {
+    const std::function<bool()> inherit_ownership =
+        std::bind_front(InheritArchiveOwnership, services_.options.state_directory,
+                        runner.node().ReachesArchiveOwner());
+    if (!co_await RunInBackground(services_.background_thread, inherit_ownership)) continue;
+    if (!services_.exit.HasBegun()) runner.GetNodeForInput().MarkArchiveOwner();
+    co_return;
   }
 }
 

@@ -28,6 +28,7 @@ class ArchiveSupervisor {
  private:
   void LimitUploadRate(const RunStatus& status);
   Task<> FollowArchivedForks();
+  Task<> ShareOwnership(NodeRunner& runner);
   Task<> ShortenReplays(NodeRunner& runner);
 
   const WorkerServices services_;

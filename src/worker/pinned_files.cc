@@ -99,7 +99,11 @@ void PinnedFiles::WriteStateBlock(Store& store, const SharedFileKey& key, uint64
   }
   if (!writer_) throw DamageError("the copy of pinned step {} was interrupted", key.step);
   if (!store.AppendCheckpointBlock(*writer_, parts, key.run_index)) return;
+  const std::filesystem::path path =
+      reader_.SelectRun(key.run_index).GetCheckpointPath(writer_->header().entry.info);
   writer_.reset();
+  // AddStates would omit a file whose header is unreadable, and report no error.
+  ReadCheckpointHeader(reader_.file_system(), path);
   damaged_keys_.erase(key);
 }
 

@@ -23,10 +23,20 @@ std::optional<StoreMetadata> ReadMetadataOrCopy(const std::filesystem::path& sta
 void AddStoredRoster(const std::filesystem::path& state_directory, Digest directory_id,
                      RosterReport& report) try {
   const std::optional<StoreMetadata> metadata = ReadMetadataOrCopy(state_directory);
-  if (!metadata) return;
+  if (!metadata) {
+    const StoreReader reader = StoreReader(GetPosixFileSystem(), state_directory).SelectRun();
+    report.is_lost |= reader.ReadLastCommit().has_value();
+    return;
+  }
+  // See StoreContents::is_metadata_lost.
+  report.is_lost |= metadata->content.empty()
+                        ? GetPosixFileSystem().Exists(state_directory / kFindingsName)
+                        : NodeMetadata::IsRosterLost(metadata->content);
   for (const RosterEntry& entry : NodeMetadata::ParseRoster(metadata->content, directory_id)) {
-    report.workers.push_back(
-        {.name = entry.name, .address = entry.address, .has_left = entry.has_left});
+    report.workers.push_back({.name = entry.name,
+                              .address = entry.address,
+                              .has_left = entry.has_left,
+                              .is_second_hand = entry.is_second_hand});
     report.has_stored_roster = true;
   }
 } catch (const Error&) {

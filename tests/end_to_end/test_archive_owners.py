@@ -6,8 +6,8 @@ import pytest
 from archive_helpers import ArchivedCluster, list_archived_steps, list_keys
 from fork_helpers import (ALL_SNAPSHOTS, fork_directory, format_overrides, read_commits, run_fork,
                           train, train_commits)
-from known_bugs import expect_failure
-from launched_run import ENDLESS_RUN, check_success, create_workers, read_tree, run_farpipe
+from launched_run import (ENDLESS_RUN, TIMEOUT_SECONDS, check_success, create_workers, read_tree,
+                          run_farpipe, wait_until)
 from released_run_directories import StoredRun
 from run_layout import read_history
 
@@ -89,6 +89,33 @@ def test_a_new_worker_of_a_copy_adds_no_fork(run, archive):
     assert read_tree(archive) == tree
 
 
+def test_a_stopped_copy_that_has_run_with_a_new_worker_adds_a_fork_only_when_told_to(run, archive):
+    """R508."""
+    def launch_until(condition, description):
+        process = run.start_launch()
+        wait_until(condition, description, [process])
+        check_success(run_farpipe("stop", run.output_directory))
+        process.wait(TIMEOUT_SECONDS)
+
+    run.configure(create_workers([1, 1]), {**SETTINGS, **ENDLESS_RUN})
+    launch_until(lambda: (0, 10) in list_archived_steps(list_keys(archive)), "step 10 is archived")
+    run.output_directory = shutil.copytree(run.output_directory, run.directory / "copy")
+    run.configure(create_workers([1, 2]), {**SETTINGS, **ENDLESS_RUN})
+    owner_paths = [run.get_worker_directory(name) / "archive_owner"
+                   for name in ("s0a", "s1a", "s1b")]
+    launch_until(owner_paths[-1].exists, "the new worker has used the archive")
+    tree = read_tree(archive)
+    fork_directory(run.output_directory, 10, {"training.steps": 30})
+    run.configure(create_workers([1, 2]), SETTINGS)
+    run.launch()
+    assert run.read_commits()[-1]["step"] == 30
+    assert read_tree(archive) == tree
+    for path in owner_paths:
+        path.write_text("")
+    assert run.launch() == 0
+    assert (1, 30) in list_archived_steps(list_keys(archive))
+
+
 def test_a_released_side_branch_is_marked_as_one(run, monkeypatch):
     monkeypatch.chdir(run.directory)
     stored_run = StoredRun(run, "side_branch")
@@ -160,9 +187,9 @@ def test_replacements_during_an_outage_archive_the_fork(run):
     step = cluster.fork("a", LOWER_RATE)
     cluster.start("b", 0)
     cluster.wait_for_step("b", step + 5, run_count=2)
+    wait_until((cluster.get_directory("b") / "archive_owner").exists, "b owns the archive")
     cluster.kill("a")
     unmounted_volume.rename(volume)
     status = cluster.wait_for_status("b", lambda status: status["archive"]["has_record"]
                                      or "a copy" in status["archive"]["error"], "b has listed it")
-    with expect_failure("R507"):
-        assert status["archive"]["has_record"], status["archive"]["error"]
+    assert status["archive"]["has_record"], status["archive"]["error"]

@@ -4,7 +4,6 @@ import shutil
 
 import pytest
 from fork_helpers import ALL_SNAPSHOTS, format_overrides, read_runs, run_fork
-from known_bugs import expect_failure
 from launched_run import ENDLESS_RUN, wait_until
 from worker_cluster import FixedAddressGroup
 
@@ -104,9 +103,17 @@ def test_worker_without_both_copies_of_its_roster_does_not_fork_alone(run):
     group.start("a", 0)
     group.wait_for_step("a", len(group.read_commits("a")) + 10)
     wait_for_training(group, "a")
-    result = group.query("fork", "a", *format_overrides(LONGER_RUN))
-    with expect_failure("F507"):
-        assert result.returncode == 1 and "--force" in result.stderr, result
+    assert_refusal(group, "a", "add --force and --fork-at")
+
+    # Neither a restart nor an empty worker restores the roster, but a former peer does.
+    group.stop_workers("a")
+    group.start_workers(dict.fromkeys("ad", 0), join="a")
+    wait_for_training(group, "ad")
+    group.wait_for_step("d", len(group.read_commits("a")) + 10)
+    assert_refusal(group, "d", "add --force and --fork-at")
+    group.start_workers(dict.fromkeys("bc", 0), join="a")
+    wait_for_training(group, "abcd")
+    group.fork("a", LONGER_RUN)
 
 
 def test_replacements_do_not_complete_a_majority(run):
@@ -124,9 +131,7 @@ def test_replacements_do_not_complete_a_majority(run):
     group.kill("d", "e")
     group.start_workers(dict.fromkeys("de", 0), join="a")
     wait_for_training(group, "ade")
-    result = group.query("fork", "a", *format_overrides(LONGER_RUN))
-    with expect_failure("F508"):
-        assert result.returncode == 1 and "(without the new workers)" in result.stderr, result
+    assert_refusal(group, "a", "only 1 of the 3 known ones (without the new workers)")
 
 
 def test_majority_forks_twice_without_a_dead_worker_and_without_options(run):

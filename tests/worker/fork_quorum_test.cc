@@ -114,6 +114,34 @@ TEST_F(ForkQuorumTest, ReplacementOfOneOfTwoWorkersBreaksTheTie) {
   EXPECT_EQ(FindRequiredOptions(), kNoOption);
 }
 
+TEST_F(ForkQuorumTest, HalfWithoutTheLowestNameBreaksTheTieOnlyIfTheOtherHasLeft) {
+  AddReports("b", State::kTraining, "abe", "", /*has_stored_roster=*/false);
+  AddReports("e", State::kTraining, "be", "a", /*has_stored_roster=*/false);
+  EXPECT_EQ(FindRequiredOptions(), kForceOption);
+  quorum_.AddKnownWorker({.name = "a", .has_left = true});
+  EXPECT_EQ(FindRequiredOptions(), kNoOption);
+}
+
+TEST_F(ForkQuorumTest, RestartedReplacementsCountOnlyAgainstWorkersThatTheyHaveMet) {
+  AddReports("a", State::kTraining, "abcde");
+  for (const bool is_second_hand : {true, false}) {
+    const RosterReport report{.workers = {{.name = "b"}, {"c", "", false, false, is_second_hand}},
+                              .has_stored_roster = true,
+                              .is_running = true};
+    for (const char* name : {"d", "e"}) quorum_.AddReport(name, report);
+    EXPECT_EQ(FindRequiredOptions(), is_second_hand ? kForceOption : kNoOption);
+  }
+}
+
+TEST_F(ForkQuorumTest, LostRosterNeedsBothOptionsUntilAnIntactOneAnswers) {
+  quorum_.AddReport("a", {.is_lost = true, .has_commit = true});
+  EXPECT_EQ(FindRequiredOptions(), kBothOptions);
+  quorum_.AddReport("d", {});
+  EXPECT_EQ(FindRequiredOptions(), kBothOptions);
+  quorum_.AddReport("b", {.has_commit = true});
+  EXPECT_EQ(FindRequiredOptions(), kNoOption);
+}
+
 TEST_F(ForkQuorumTest, WorkerThatStopsAnsweringNoLongerCounts) {
   AddReports("ab", State::kTraining, "abc");
   EXPECT_EQ(FindRequiredOptions(), kNoOption);

@@ -26,7 +26,9 @@ constexpr int kMinCrashLoopRestartCount = 2;
 // states, a leader's rounds are rare (ComputeInventoryInterval), so small ones are copied in
 // batches.
 std::set<Step> ListRepairSteps(const CopyPlanner& planner, const Context& context, Stage stage,
-                               const StageView& view, std::optional<Step> first_step) {
+                               const StageView& view,
+                               const std::map<Step, RetentionReason>& retained_steps,
+                               std::optional<Step> first_step) {
   constexpr size_t kMaxBatchStateCount = 256;
   constexpr size_t kMaxBatchParameterCount = 4'000'000;
   if (!first_step) return {};
@@ -37,8 +39,7 @@ std::set<Step> ListRepairSteps(const CopyPlanner& planner, const Context& contex
   const size_t max_count = std::min(kMaxBatchStateCount, kMaxBatchParameterCount / parameter_count);
   for (auto entry = std::make_reverse_iterator(view.states.find(*first_step));
        entry != view.states.rend() && steps.size() < max_count; ++entry) {
-    if (context.retention.IsRetainedSnapshot(entry->first, view.agreed_step) &&
-        planner.CanAddCopy(view, entry->second, false)) {
+    if (retained_steps.contains(entry->first) && planner.CanAddCopy(view, entry->second, false)) {
       steps.insert(entry->first);
     }
   }
@@ -200,6 +201,11 @@ std::set<Step> CopyPlanner::ListUncopyableSteps(const StageView& view) const {
   std::set<Step> steps;
   for (const auto& [step, reason] : context_.ListLineageSteps(context_.retention.final_step)) {
     const StateView* state = FindOrNull(view.states, step);
+    if (state == nullptr && reason == RetentionReason::kSnapshot && context_.retention_history &&
+        context_.retention_history->WasDiscarded(context_.retention, context_.options.history,
+                                                 step)) {
+      continue;
+    }
     if (state == nullptr || !SpansSites(state->confirmed_holders)) steps.insert(step);
   }
   return steps;
@@ -322,12 +328,14 @@ const WorkerInfo* CopyPlanner::FindFinalSiteTarget(const Holders& holders) const
 }
 
 // The snapshot that all stages mirror comes first.
-void CopyPlanner::SelectSnapshot(const StageView& view, const RetentionLimits& limits) {
-  const RetentionPolicy& retention = context_.retention;
-  const auto is_retained = [&](Step step) {
-    return retention.IsRetainedSnapshot(step, view.agreed_step);
+void CopyPlanner::SelectSnapshot(const StageView& view,
+                                 const std::map<Step, RetentionReason>& retained_steps,
+                                 const RetentionLimits& limits) {
+  const auto is_retained = [&](Step step) { return retained_steps.contains(step); };
+  const auto is_permanent = [&](Step step) {
+    return is_retained(step) && retained_steps.at(step) != RetentionReason::kSnapshot;
   };
-  SelectStep(view, std::bind_front(&Context::IsPermanent, &context_), true, permanent_step_);
+  SelectStep(view, is_permanent, true, permanent_step_);
   SelectStep(view, is_retained, false, repair_step_);
   if (limits.mirroring_step > Step(0)) {
     mirroring_step_ = limits.mirroring_step;
@@ -356,11 +364,14 @@ void CopyPlanner::SelectTakeoverStep(const StageView& view, Step step) {
 std::map<WorkerName, std::vector<StateSource>> CopyPlanner::PlanCopies(
     const StageView& view, const RetentionLimits& limits) {
   UpdateTargetConditions(view);
-  SelectSnapshot(view, limits);
+  const std::map<Step, RetentionReason> retained_steps =
+      context_.ListLineageSteps(view.agreed_step);
+  SelectSnapshot(view, retained_steps, limits);
   SelectTakeoverStep(view, limits.takeover.mirroring_step);
   if (view.agreed_step == context_.retention.final_step) SelectFinalSites();
   save_times_.erase(save_times_.begin(), save_times_.upper_bound(view.agreed_step));
-  const std::set<Step> repair_steps = ListRepairSteps(*this, context_, stage_, view, repair_step_);
+  const std::set<Step> repair_steps =
+      ListRepairSteps(*this, context_, stage_, view, retained_steps, repair_step_);
   std::map<WorkerName, std::vector<StateSource>> copies;
   for (const auto& [step, state] : view.states) {
     const bool mirrors =

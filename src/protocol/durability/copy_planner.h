@@ -90,7 +90,8 @@ class CopyPlanner {
   void SelectFinalSites();
   // Returns a worker of one of `final_sites_` in which none of `holders` is, or null.
   const WorkerInfo* FindFinalSiteTarget(const Holders& holders) const;
-  void SelectSnapshot(const StageView& view, const RetentionLimits& limits);
+  void SelectSnapshot(const StageView& view, const std::map<Step, RetentionReason>& retained_steps,
+                      const RetentionLimits& limits);
   void SelectTakeoverStep(const StageView& view, Step step);
   // Keeps `selected` until it is mirrored, so that a slow link completes some. Then selects the
   // newest agreed step that `is_kept` and is not mirrored.

@@ -62,14 +62,15 @@ std::vector<const StateView*> HandoverPlanner::ListNeededStates(const StageView&
   for (Stage stage; stage < Stage(context_.GetStageCount()); ++stage) {
     if (membership_.FindLeader(stage) == nullptr) common_step = Step(0);
   }
+  const std::map<Step, RetentionReason> retained_steps =
+      context_.ListLineageSteps(view.committed_step);
   std::vector<const StateView*> states;
   for (const auto& [step, state] : view.states) {
     const bool is_current =
         step >= view.agreed_step && step <= std::max(view.agreed_step, receipt_step_);
     const bool is_retained =
         step <= view.committed_step &&
-        (step == view.committed_step || step == view.base_step || context_.IsPermanent(step) ||
-         context_.retention.IsRetainedSnapshot(step, view.committed_step));
+        (step == view.committed_step || step == view.base_step || retained_steps.contains(step));
     const bool is_last_fallback = step >= common_step && step <= view.committed_step &&
                                   SelectStayingWorkers(state.disk_holders).empty();
     if (step > Step(0) && (is_current || is_retained || is_last_fallback) &&

@@ -26,6 +26,50 @@ void WorkerRoster::RestoreEntries(const std::vector<RosterEntry>& entries) {
   UpdateAbsences();
 }
 
+std::optional<int64_t> WorkerRoster::GetLossAge() const {
+  if (!roster_loss_time_ || context_.now > *roster_loss_time_ + kMaxListedAbsence) {
+    return std::nullopt;
+  }
+  const int64_t age_ms = (context_.now - *roster_loss_time_) / milliseconds(1);
+  return age_ms - age_ms % kStoredAbsenceUnitMs;
+}
+
+void WorkerRoster::SetLossAge(int64_t age_ms) {
+  roster_loss_time_ = context_.now - milliseconds(std::clamp<int64_t>(
+                                         age_ms, 0, kMaxListedAbsence / milliseconds(1)));
+}
+
+bool WorkerRoster::MergeLossAge(const RosterRequest& request, bool has_commit) {
+  const bool is_lost = GetLossAge().has_value();
+  if (is_lost && request.has_commit && !request.loss_age_ms) {
+    roster_loss_time_.reset();
+  } else if (!is_lost && !has_commit && request.loss_age_ms) {
+    SetLossAge(*request.loss_age_ms);
+  } else {
+    return false;
+  }
+  ++merge_version_;
+  return true;
+}
+
+bool WorkerRoster::MergeUpdate(RosterUpdate update) {
+  for (RosterEntry& entry : update.entries) {
+    entry.is_second_hand = true;
+    const RetentionRule* rule = FindOrNull(update.rules, entry.name);
+    if (rule == nullptr || !rule->IsValid() || *rule == context_.own_retention.GetRule() ||
+        membership_.FindRecord(entry.name) != nullptr) {
+      continue;
+    }
+    // ForgetWorker may have erased the rule of a worker that has left.
+    const auto known = std::ranges::find(restored_entries_, entry.name, &RosterEntry::name);
+    if (known != restored_entries_.end() && known->has_left) continue;
+    context_.differing_rules.try_emplace(entry.name, *rule);
+  }
+  const bool has_changed = MergeEntries(update.entries);
+  if (has_changed) ++merge_version_;
+  return has_changed;
+}
+
 bool WorkerRoster::MergeEntries(const std::vector<RosterEntry>& entries) {
   bool has_changed = false;
   for (const RosterEntry& entry : entries) {
@@ -35,9 +79,10 @@ bool WorkerRoster::MergeEntries(const std::vector<RosterEntry>& entries) {
       has_changed = true;
       continue;
     }
-    if (!entry.has_left && entry.hosted_stages.empty()) continue;
+    if (!entry.has_left && entry.hosted_stages.empty() && entry.is_second_hand) continue;
     const auto known = std::ranges::find(restored_entries_, entry.name, &RosterEntry::name);
     if (known == restored_entries_.end()) continue;
+    known->is_second_hand &= entry.is_second_hand;
     has_changed |= entry.has_left && !std::exchange(known->has_left, true);
     if (known->hosted_stages.empty()) known->hosted_stages = entry.hosted_stages;
   }
@@ -58,11 +103,30 @@ void WorkerRoster::ForgetWorker(const WorkerName& name) {
 RosterUpdate WorkerRoster::AnswerRequest(const RosterRequest& request) const {
   std::vector<RosterEntry> entries = ListAbsentWorkers();
   std::erase_if(entries, [&](const RosterEntry& entry) {
-    return !request.includes_restored && membership_.FindRecord(entry.name) == nullptr;
+    return !request.includes_restored && membership_.FindRecord(entry.name) == nullptr &&
+           !context_.differing_rules.contains(entry.name);
   });
   std::ranges::stable_sort(entries, {}, &RosterEntry::absence_ms);
   entries.resize(std::min(entries.size(), kMaxSentEntryCount));
-  return {std::move(entries)};
+  RosterUpdate update{std::move(entries)};
+  for (const RosterEntry& entry : update.entries) {
+    if (const RetentionRule* rule = FindOrNull(context_.differing_rules, entry.name)) {
+      update.rules[entry.name] = *rule;
+    }
+  }
+  return update;
+}
+
+void WorkerRoster::UpdateLostEntries() {
+  for (const WorkerInfo* worker : membership_.ListUnreachable()) {
+    RosterEntry entry = CreateEntry(*worker);
+    entry.has_left |= IsForgotten(*worker);
+    lost_entries_[worker->name] = {std::move(entry), loss_times_.at(worker->name)};
+  }
+  std::erase_if(lost_entries_, [&](const auto& entry) {
+    return membership_.FindReachable(entry.first) != nullptr ||
+           context_.now > entry.second.second + kMaxListedAbsence;
+  });
 }
 
 void WorkerRoster::UpdateAbsences() {
@@ -81,6 +145,7 @@ void WorkerRoster::UpdateAbsences() {
   for (const WorkerInfo* worker : membership_.ListUnreachable()) {
     if (IsForgotten(*worker)) context_.forgotten_workers.insert(worker->name);
   }
+  UpdateLostEntries();
   context_.unseen_worker_count =
       std::ranges::count(restored_entries_, false, &RosterEntry::has_left);
 }
@@ -135,12 +200,15 @@ std::vector<RosterEntry> WorkerRoster::ListAbsentWorkers(bool includes_replaced)
 }
 
 RosterReport WorkerRoster::CreateReport() const {
-  RosterReport report{.has_stored_roster = has_stored_entries_};
+  RosterReport report{.has_stored_roster = has_stored_entries_,
+                      .is_lost = GetLossAge().has_value()};
   for (const RosterEntry& entry : ListEntriesToStore()) {
     report.workers.push_back({.name = entry.name,
                               .address = entry.address,
-                              .was_met = membership_.FindRecord(entry.name) != nullptr,
-                              .has_left = entry.has_left});
+                              .was_met = membership_.FindRecord(entry.name) != nullptr ||
+                                         lost_entries_.contains(entry.name),
+                              .has_left = entry.has_left,
+                              .is_second_hand = entry.is_second_hand});
   }
   return report;
 }
@@ -150,7 +218,17 @@ std::vector<RosterEntry> WorkerRoster::ListEntriesToStore() const {
   for (const WorkerInfo* worker : membership_.ListReachable()) {
     if (worker->name != context_.GetName()) entries.push_back(CreateEntry(*worker));
   }
+  for (const auto& [name, lost] : lost_entries_) {
+    // A neighbour may have sent the entry again.
+    if (membership_.FindRecord(name) != nullptr ||
+        std::ranges::count(restored_entries_, name, &RosterEntry::name) > 0) {
+      continue;
+    }
+    entries.push_back(lost.first);
+    entries.back().absence_ms = (context_.now - lost.second) / milliseconds(1);
+  }
   for (RosterEntry& entry : entries) {
+    if (lost_entries_.contains(entry.name)) entry.is_second_hand = false;
     entry.hosted_stages.clear();
     entry.absence_ms -= entry.absence_ms % kStoredAbsenceUnitMs;
   }

@@ -18,6 +18,11 @@ class WorkerRoster {
       : context_(context), membership_(membership) {}
 
   void RestoreEntries(const std::vector<RosterEntry>& entries);
+  // The time since the stored roster was lost, of this directory or of the worker from which an
+  // empty one has learned the run. Unset once an intact roster has replaced it, or its entries
+  // would have expired.
+  std::optional<int64_t> GetLossAge() const;
+  void SetLossAge(int64_t age_ms);
   // Includes the workers whose address another one has now, as having left: they may have later
   // commits.
   std::vector<RosterEntry> ListEntriesToStore() const;
@@ -29,16 +34,24 @@ class WorkerRoster {
   void ForgetWorker(const WorkerName& name);
   // Omits the workers that have been replaced or retired, unless their stage has no replica.
   std::vector<RosterEntry> ListAbsentWorkers() const;
-  // Sets RosterReport::workers and RosterReport::has_stored_roster.
+  // Sets the fields `workers`, `has_stored_roster` and `is_lost`.
   RosterReport CreateReport() const;
 
-  RosterRequest CreateRequest() const { return {.includes_restored = !has_stored_entries_}; }
+  RosterRequest CreateRequest(bool has_commit) const {
+    return {!has_stored_entries_, has_commit, GetLossAge()};
+  }
+  // Returns whether the neighbour's `request` has set or cleared GetLossAge.
+  bool MergeLossAge(const RosterRequest& request, bool has_commit);
   RosterUpdate AnswerRequest(const RosterRequest& request) const;
-  // Adds the entries of unknown workers, and the departures of those that this process has not
-  // seen. Returns whether there were any.
-  bool MergeEntries(const std::vector<RosterEntry>& entries);
+  // Adds the entries of unknown workers, and the departures and rules of those that this process
+  // has not seen. Returns whether there were any.
+  bool MergeUpdate(RosterUpdate update);
+  // Increases with each change by a neighbour's message that must be stored without a delay.
+  uint64_t merge_version() const { return merge_version_; }
 
  private:
+  bool MergeEntries(const std::vector<RosterEntry>& entries);
+  void UpdateLostEntries();
   bool IsForgotten(const WorkerInfo& worker) const;
   std::vector<RosterEntry> ListAbsentWorkers(bool includes_replaced) const;
 
@@ -48,6 +61,11 @@ class WorkerRoster {
   std::map<WorkerName, Time> loss_times_;
   // The forgotten processes of which the membership has a record. A later one is a member again.
   std::map<WorkerName, uint64_t> forgotten_incarnations_;
+  // The workers that this process has met and lost, with the time of the loss. They outlast the
+  // records that the membership evicts.
+  std::map<WorkerName, std::pair<RosterEntry, Time>> lost_entries_;
+  std::optional<Time> roster_loss_time_;
+  uint64_t merge_version_ = 0;
   // If so, it takes no entries from other disks: an old one would bring back retired workers.
   bool has_stored_entries_ = false;
 };

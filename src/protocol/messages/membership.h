@@ -12,7 +12,7 @@
 #include "protocol/host.h"
 #include "protocol/messages/message_fields.h"
 #include "protocol/messages/shared_files.h"
-#include "store/retention_rule.h"
+#include "store/retention_history.h"
 
 namespace farpipe {
 
@@ -92,14 +92,15 @@ struct WorkerInfo {
   bool is_fetching_log = false;        // See Context::is_fetching_log.
   bool is_crash_looping = false;       // See Context::interrupted_process_count.
   bool is_paused = false;              // See NodeOptions::is_paused.
-  bool is_draining = false;  // See Drainer. Once it is unreachable, it has left the cluster.
-  bool is_lagging = false;   // See Context::is_lagging.
-  bool is_reserve = false;   // See Context::is_reserve.
-  FARPIPE_MESSAGE(WorkerInfo, is_reserve, is_paused, is_draining, is_lagging, name, sequence,
-                  incarnation, stage, site, address, has_home_stage, hosted_stages, max_stage_count,
-                  ready, disk_error, has_data, link_throughputs, relative_speed, boundary_creep,
-                  train_token_count, machine_id, has_slow_network, has_slow_cpu, job_failure,
-                  is_fetching_log, data_error, lacks_initial_weights, shared_files,
+  bool is_draining = false;   // See Drainer. Once it is unreachable, it has left the cluster.
+  bool is_lagging = false;    // See Context::is_lagging.
+  bool is_reserve = false;    // See Context::is_reserve.
+  bool owns_archive = false;  // See Context::owns_archive.
+  FARPIPE_MESSAGE(WorkerInfo, owns_archive, is_reserve, is_paused, is_draining, is_lagging, name,
+                  sequence, incarnation, stage, site, address, has_home_stage, hosted_stages,
+                  max_stage_count, ready, disk_error, has_data, link_throughputs, relative_speed,
+                  boundary_creep, train_token_count, machine_id, has_slow_network, has_slow_cpu,
+                  job_failure, is_fetching_log, data_error, lacks_initial_weights, shared_files,
                   is_crash_looping, standby_stages, evidence_version, retention_reports)
 
   const RetentionReport& GetRetentionReport() const {
@@ -170,18 +171,24 @@ struct RosterEntry {
   std::vector<Stage> hosted_stages;  // Not stored, because they change often.
   int64_t absence_ms = 0;            // At least; the time between two processes does not count.
   bool has_left = false;             // It has drained, or an operator has had it forgotten.
-  FARPIPE_MESSAGE(RosterEntry, name, stage, site, address, hosted_stages, absence_ms, has_left)
+  bool is_second_hand = false;       // No process of this directory has met it.
+  FARPIPE_MESSAGE(RosterEntry, name, stage, site, address, hosted_stages, absence_ms, has_left,
+                  is_second_hand)
 };
 
 // Asks a neighbour for the workers that it cannot reach.
 struct RosterRequest {
   bool includes_restored = false;  // Also those that the neighbour's process has never seen.
-  FARPIPE_MESSAGE(RosterRequest, includes_restored)
+  bool has_commit = false;
+  std::optional<int64_t> loss_age_ms;  // See WorkerRoster::GetLossAge.
+  FARPIPE_MESSAGE(RosterRequest, includes_restored, has_commit, loss_age_ms)
 };
 
 struct RosterUpdate {
   std::vector<RosterEntry> entries;
-  FARPIPE_MESSAGE(RosterUpdate, entries)
+  std::map<WorkerName, RetentionRule> rules;  // Of `entries`. See Context::differing_rules.
+  std::set<RetentionChange> retention_changes;
+  FARPIPE_MESSAGE(RosterUpdate, entries, rules, retention_changes)
 };
 
 // Describes a payload that the receiver returns at once. See NetworkProber.

@@ -8,8 +8,9 @@
 namespace farpipe {
 
 // Reads whole checkpoints, one block at a time: those that the replica asks for, and in the
-// background those that an earlier process wrote, to verify them. The second keeps the states that
-// the replica is about to ask for, so that a restart reads each checkpoint once.
+// background those that an earlier process wrote and new snapshots, to verify them. The second
+// keeps the states that the replica is about to ask for, so that a restart reads each checkpoint
+// once.
 class CheckpointLoader {
  public:
   CheckpointLoader(const Context& context, const Ledger& ledger,

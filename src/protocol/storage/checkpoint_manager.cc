@@ -79,9 +79,9 @@ void CheckpointManager::AddFile(const std::filesystem::path& path) {
       [this](const std::string& error) { context_.RecordWarning(error); });
 }
 
-void CheckpointManager::AddEntry(const CheckpointHeader& header, bool is_verified) {
+void CheckpointManager::AddEntry(const CheckpointHeader& header, bool is_written) {
   const StateInfo& info = header.entry.info;
-  Entry entry{header, ++file_count_, is_verified};
+  Entry entry{.header = header, .file_version = ++file_count_, .is_unread = is_written};
   if (const Entry* replaced = table_.Find(info.digest)) entry.reads = replaced->reads;
   table_.Insert(std::move(entry));
   damaged_.erase(info.digest);
@@ -90,7 +90,7 @@ void CheckpointManager::AddEntry(const CheckpointHeader& header, bool is_verifie
 
 void CheckpointManager::SuspendEntry(Entry entry) {
   entry.file_version = ++file_count_;
-  entry.is_verified = false;
+  entry.is_verified = entry.is_unread = false;
   entry.retry_time = context_.now + kFileRetryDelay * (1 << std::min(entry.failure_count++,
                                                                      kMaxFileRetryDoublingCount));
   table_.Insert(std::move(entry));
@@ -155,8 +155,7 @@ std::vector<Step> CheckpointManager::ListUnconfirmedSteps(Stage stage) const {
   for (const auto& [digest, entry] : table_.entries()) {
     const StateInfo& info = entry.header.entry.info;
     if (info.stage == stage && (!entry.is_verified || info.step > ledger_.GetDurableStep()) &&
-        (context_.retention.IsSnapshotStep(info.step) || context_.pins.Contains(info.step)) &&
-        IsValid(entry.header.entry)) {
+        NeedsMirror(info.step) && IsValid(entry.header.entry)) {
       steps.push_back(info.step);
     }
   }
@@ -186,8 +185,7 @@ void CheckpointManager::CheckFiles() {
   std::vector<StateInfo> states;
   for (const auto& [digest, entry] : table_.entries()) {
     const StateInfo& info = entry.header.entry.info;
-    if (!entry.is_verified || info.step > ledger_.GetCommittedStep() ||
-        !(context_.retention.IsSnapshotStep(info.step) || context_.pins.Contains(info.step))) {
+    if (!entry.is_verified || info.step > ledger_.GetCommittedStep() || !NeedsMirror(info.step)) {
       continue;
     }
     table_.SetVerified(digest, !is_new_error);
@@ -268,7 +266,7 @@ std::vector<CheckpointEntry> CheckpointManager::ListValid(Stage stage) const {
   for (const auto& [digest, stored] : table_.entries()) {
     const CheckpointEntry& entry = stored.header.entry;
     if (entry.info.stage == stage && stored.IsAvailable() && IsValid(entry) &&
-        (stored.is_verified || entry.info.step <= ledger_.GetCommittedStep()) &&
+        (stored.is_verified || stored.is_unread || entry.info.step <= ledger_.GetCommittedStep()) &&
         !(IsDeletionDeferred(entry) && IsExpired(entry))) {
       valid.push_back(entry);
     }
@@ -276,14 +274,19 @@ std::vector<CheckpointEntry> CheckpointManager::ListValid(Stage stage) const {
   return valid;
 }
 
+bool CheckpointManager::NeedsMirror(Step step) const {
+  return context_.retention.IsSnapshotStep(step) || context_.pins.Contains(step);
+}
+
 bool CheckpointManager::IsVerificationDue(const Entry& entry) const {
-  return !entry.is_verified && context_.now >= entry.retry_time && !IsExpired(entry.header.entry);
+  return !entry.is_verified && (!entry.is_unread || NeedsMirror(entry.GetInfo().step)) &&
+         context_.now >= entry.retry_time && !IsExpired(entry.header.entry);
 }
 
 std::vector<const StateInfo*> CheckpointManager::ListUnverified(Step step) const {
   std::vector<const StateInfo*> unverified;
   for (const Entry* entry : table_.ListStep(step)) {
-    if (IsVerificationDue(*entry)) unverified.push_back(&entry->GetInfo());
+    if (!entry->is_unread && IsVerificationDue(*entry)) unverified.push_back(&entry->GetInfo());
   }
   return unverified;
 }
@@ -371,6 +374,7 @@ void CheckpointManager::SubmitRead(const BlockRead& block) {
           --read_job_count_;
           if (Entry* entry = FindEntry(*read); entry != nullptr && read->reader->IsVerified()) {
             table_.SetVerified(read->GetInfo().digest, true);
+            entry->is_unread = false;
             entry->failure_count = 0;
           }
           on_read();
@@ -388,6 +392,7 @@ void CheckpointManager::OnReadFailed(StateRead& read, const std::string& error, 
   const Digest digest = read.GetInfo().digest;
   Entry failed = table_.Extract(digest);
   if (failed.is_verified) ++context_.evidence_version;
+  const bool is_failed_read_back = failed.is_unread && NeedsMirror(failed.GetInfo().step);
   if (is_damaged) {
     damaged_.emplace(digest, std::move(failed));
   } else {
@@ -397,6 +402,8 @@ void CheckpointManager::OnReadFailed(StateRead& read, const std::string& error, 
     }
     SuspendEntry(std::move(failed));
   }
+  // The next copy then goes to another disk, and the status names this one.
+  if (is_failed_read_back) disk_.ReportWriteError(error);
   context_.RecordWarning(error);
 }
 

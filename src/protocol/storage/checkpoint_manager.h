@@ -66,10 +66,11 @@ class CheckpointManager {
   bool IsDeleting() const;
   // Returns the receipts: the valid checkpoints of `stage`. A commit relies only on verified ones.
   std::vector<CheckpointEntry> ListValid(Stage stage) const;
-  // The retained files of `step` whose state has not been read since the process started, or since
-  // an I/O error.
+  // The retained files of `step` whose state has been neither written nor read since the process
+  // started, or since an I/O error.
   std::vector<const StateInfo*> ListUnverified(Step step) const;
-  // Returns such a file of the highest step, or null.
+  // Returns the file of the highest step among those, and the snapshots and pins that have not been
+  // read back, or null.
   const StateInfo* FindNewestUnverified() const;
   // See Inventory::unconfirmed_steps.
   std::vector<Step> ListUnconfirmedSteps(Stage stage) const;
@@ -105,12 +106,14 @@ class CheckpointManager {
   bool IsDeletionDeferred(const CheckpointEntry& entry) const;
   bool IsDeletionDue(const Entry& entry) const;
   bool IsVerificationDue(const Entry& entry) const;
+  // Whether `step` is a snapshot or is pinned.
+  bool NeedsMirror(Step step) const;
   bool IsKeptSinceStart(const StateInfo& info) const;
   // A disk error, or a file that has disappeared, voids the verification of committed states.
   void CheckFiles();
   // Lower ranks are written first.
   std::pair<bool, Step> GetWriteRank(const StateInfo& info) const;
-  void AddEntry(const CheckpointHeader& header, bool is_verified);
+  void AddEntry(const CheckpointHeader& header, bool is_written);
   // Makes the file unavailable. After a delay it is verified, or deleted if it has expired.
   void SuspendEntry(Entry entry);
   // Returns null if the file has been deleted or written again since `read` began.

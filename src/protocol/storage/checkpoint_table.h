@@ -19,6 +19,8 @@ struct StoredCheckpoint {
   CheckpointHeader header;
   uint64_t file_version = 0;  // Changes when the file is written again.
   bool is_verified = false;   // Within a CheckpointTable, only SetVerified changes it.
+  // This process has written the file and not read it since. That suffices for a commit's receipt.
+  bool is_unread = false;
   std::vector<std::weak_ptr<StateRead>> reads;
   // I/O errors since the file was last written or verified. After one, it may be missing.
   int failure_count = 0;

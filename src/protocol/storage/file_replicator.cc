@@ -43,6 +43,7 @@ void FileReplicator::ReadBlock(const SharedFileKey& key, uint64_t offset,
         if (key.kind == SharedFileKind::kPinnedState) {
           verified_bytes_.erase(key);
           retry_times_[key] = context_.now + kListInterval;
+          if (unread_keys_.erase(key) > 0) disk_.ReportWriteError(error);
           PublishList();
         }
         RequestRefresh();
@@ -114,6 +115,7 @@ void FileReplicator::VerifyNextBlock() {
               if (!has_succeeded) return;
               verified_bytes_[key] = end;
               if (end < key.size_bytes) return;
+              unread_keys_.erase(key);
               retry_times_.erase(key);
               PublishList();
             });
@@ -142,7 +144,8 @@ void FileReplicator::WriteBlock(const SharedFileKey& key,
           if (!is_last) return;
           write->Close(Status::kSaved);
           has_partial_file_ = false;
-          verified_bytes_[key] = key.size_bytes;
+          verified_bytes_[key] = 0;  // A state counts once VerifyNextBlock has read it back.
+          if (key.kind == SharedFileKind::kPinnedState) unread_keys_.insert(key);
           retry_times_.erase(key);
           copy_.reset();
           RequestRefresh();

@@ -67,6 +67,7 @@ class FileReplicator {
   bool has_partial_file_ = false;
   std::map<SharedFileKey, uint64_t> verified_bytes_;  // Of the pinned states.
   std::map<SharedFileKey, Time> retry_times_;  // Of the pinned states whose last read failed.
+  std::set<SharedFileKey> unread_keys_;        // The received ones, until they have been read back.
   uint64_t membership_version_ = 0;
   Time next_scan_time_ = Time::min();  // Of the members' files.
   Time next_refresh_time_ = Time::min();

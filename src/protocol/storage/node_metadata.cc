@@ -66,7 +66,8 @@ void NodeMetadata::RestoreUnauditedSteps() {
   }
 }
 
-void NodeMetadata::OnStoreOpened(ByteSpan bytes) {
+void NodeMetadata::OnStoreOpened(ByteSpan bytes, bool is_lost) {
+  if (is_lost) roster_.SetLossAge(0);
   if (bytes.empty()) return;
   saved_ = ParseContents(bytes, context_.options.directory_id);
   RestoreUnauditedSteps();
@@ -93,6 +94,7 @@ void NodeMetadata::OnStoreOpened(ByteSpan bytes) {
   context_.resumed_stages = saved_.guest_stages;
   // If a reachable worker has another rule by now, PolicyMerger must see that change.
   for (const auto& [name, rule] : saved_.differing_rules) context_.differing_rules[name] = rule;
+  if (saved_.roster_loss_age_ms) roster_.SetLossAge(*saved_.roster_loss_age_ms);
   saved_name_hashes_ = ComputeNameHashes(saved_.roster);
   roster_.RestoreEntries(std::exchange(saved_.roster, {}));
   overlay_.dialer().AddSeedAddresses(saved_.addresses);
@@ -116,6 +118,13 @@ void NodeMetadata::SaveChanges(bool is_urgent) {
     contents.invalidations.push_back({invalidation.excluded, invalidation.step});
   }
   contents.differing_rules = context_.differing_rules;
+  contents.roster_loss_age_ms = roster_.GetLossAge();
+  contents.retention_history = context_.retention_history.value_or(RetentionHistory());
+  // A worker's first rule needs no write of its own.
+  const bool is_history_saved = contents.retention_history == saved_.retention_history ||
+                                contents.retention_history.known_rules.size() == 1;
+  const bool is_loss_saved = contents.roster_loss_age_ms == saved_.roster_loss_age_ms;
+  is_urgent |= std::exchange(merge_version_, roster_.merge_version()) != roster_.merge_version();
   if (context_.options.is_paused) contents.guest_stages = saved_.guest_stages;
   if (context_.options.has_home_stage) {
     contents.guest_stages = context_.resumed_stages;
@@ -123,7 +132,7 @@ void NodeMetadata::SaveChanges(bool is_urgent) {
     contents.guest_stages.erase(context_.options.stage);
   }
   const bool are_findings_saved =
-      contents.guest_stages == saved_.guest_stages &&
+      is_history_saved && is_loss_saved && contents.guest_stages == saved_.guest_stages &&
       contents.differing_rules == saved_.differing_rules &&
       contents.invalidations == saved_.invalidations && contents.suspicions == saved_.suspicions &&
       contents.interrupted_process_count == saved_.interrupted_process_count &&
@@ -161,7 +170,8 @@ void NodeMetadata::SaveChanges(bool is_urgent) {
   contents.machine_key = GetOwnMachineKey();
   is_saving_ = true;
   // Without its roster, a worker with damaged metadata could be forked alone.
-  const bool needs_copy = !contents.invalidations.empty() || !contents.suspicions.empty() ||
+  const bool needs_copy = !is_history_saved || !is_loss_saved || !contents.invalidations.empty() ||
+                          !contents.suspicions.empty() ||
                           contents.suspicions != saved_.suspicions ||
                           contents.known_sites != saved_.known_sites ||
                           !unaudited_steps_.IsSaved() || roster_digest != saved_roster_digest_;

@@ -28,8 +28,12 @@ class NodeMetadata {
         unaudited_steps_(unaudited_steps),
         sites_(sites) {}
 
-  // Throws Error if `bytes` is malformed.
-  void OnStoreOpened(ByteSpan bytes);
+  // Throws Error if `bytes` is malformed. See StoreContents::is_metadata_lost for `is_lost`.
+  void OnStoreOpened(ByteSpan bytes, bool is_lost);
+  const std::map<WorkerName, RetentionRule>& GetStoredRules() const {
+    return saved_.differing_rules;
+  }
+  const RetentionHistory& GetStoredRetentionHistory() const { return saved_.retention_history; }
   // Without `is_urgent`, a change of only the roster or the addresses may wait for an interval.
   void SaveChanges(bool is_urgent = false);
   bool IsSaving() const { return is_saving_; }
@@ -43,6 +47,10 @@ class NodeMetadata {
   // `bytes` is StoreMetadata::content. Throws Error if it is malformed.
   static std::vector<RosterEntry> ParseRoster(ByteSpan bytes, Digest directory_id) {
     return ParseContents(bytes, directory_id).roster;
+  }
+  // See WorkerRoster::GetLossAge.
+  static bool IsRosterLost(ByteSpan bytes) {
+    return ParseContents(bytes, Digest()).roster_loss_age_ms.has_value();
   }
 
  private:
@@ -66,9 +74,12 @@ class NodeMetadata {
     MachineId machine_key = kUnsharedMachine;  // Of the process that stored them.
     std::set<std::string> known_sites;         // Empty while the run has had only one.
     std::map<WorkerName, RetentionRule> differing_rules;
+    std::optional<int64_t> roster_loss_age_ms;  // See WorkerRoster::GetLossAge.
+    RetentionHistory retention_history;
     FARPIPE_MESSAGE(Contents, invalidations, addresses, suspicions, guest_stages, roster,
                     directory_id, legacy_unaudited_step, hung_job_name, interrupted_process_count,
-                    unaudited_steps, machine_key, known_sites, differing_rules)
+                    unaudited_steps, machine_key, known_sites, differing_rules, roster_loss_age_ms,
+                    retention_history)
   };
 
   // Omits the addresses, also in the roster, if they were stored under another `directory_id`.
@@ -93,6 +104,7 @@ class NodeMetadata {
   std::vector<size_t> saved_name_hashes_;        // Of that roster, sorted.
   std::optional<MachineId> earlier_machine_id_;  // Of this machine, before its last reboot.
   uint64_t member_version_ = 0;  // Membership::member_version of the last attempt that has ended.
+  uint64_t merge_version_ = 0;   // WorkerRoster::merge_version of the last attempt.
   bool is_saving_ = false;
   Time next_address_time_ = Time::min();
 };

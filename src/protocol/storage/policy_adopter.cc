@@ -11,13 +11,11 @@ constexpr Duration kSurveyTimeout = seconds(10);
 // retains for fewer further commits gets no pin, because another stage may have deleted it by then.
 constexpr int64_t kPinMarginCommitCount = 8;
 
-RetentionPolicy ReplaceRule(RetentionPolicy policy, const RetentionRule& rule) {
-  policy.commit_every = rule.commit_every;
-  policy.keep_last = rule.keep_last;
-  policy.snapshot_every = rule.snapshot_every;
-  policy.keep_snapshots = rule.keep_snapshots;
-  policy.max_history_count = rule.max_history_count;
-  return policy;
+// Such a step expires by the other rule's `keep_last`, and the stages may have begun to save for
+// that rule at different steps, so its pin could be incomplete. The commit of a stop is of no rule.
+bool IsSavedOnlyForOtherRule(const RetentionPolicy& previous, const RetentionPolicy& merged,
+                             Step step) {
+  return !previous.IsCheckpointStep(step) && merged.IsCheckpointStep(step);
 }
 
 }  // namespace
@@ -45,6 +43,17 @@ Completion PolicyAdopter::PlanChange(Store& store, Step log_end) {
     UpdateKeptSteps();
     if (!write_error.empty()) disk_.ReportWriteError(write_error);
   };
+}
+
+void PolicyAdopter::DropPinsOfOtherRules(const std::map<WorkerName, RetentionRule>& stored_rules) {
+  if (!change_ || !change_->previous) return;
+  std::set<RetentionRule> rules;
+  for (const auto& [name, rule] : stored_rules) rules.insert(rule);
+  const RetentionPolicy& previous = *change_->previous;
+  const RetentionPolicy merged = previous.AddRules(std::move(rules));
+  std::erase_if(change_->pins, [&](const Pin& pin) {
+    return IsSavedOnlyForOtherRule(previous, merged, Step(pin.step));
+  });
 }
 
 bool PolicyAdopter::HasAllStages() const {
@@ -133,12 +142,13 @@ bool PolicyAdopter::PinStepsOfPeer(const WorkerName& name, const RetentionRule& 
                                    const RetentionRule& rule) {
   if (!disk_.IsOpen() || !context_.pins.IsLoaded() || !IsLastCommitKnown()) return false;
   const Step commit_step = ledger_.GetCommittedStep();
-  PolicyChange change{.policy = ReplaceRule(context_.own_retention, rule),
-                      .previous = ReplaceRule(context_.own_retention, previous_rule)};
+  PolicyChange change{.policy = context_.own_retention.ReplaceRule(rule),
+                      .previous = context_.own_retention.ReplaceRule(previous_rule)};
   std::set<Step> stored_steps;
   for (Stage stage; stage < Stage(context_.GetStageCount()); ++stage) {
     for (const auto& [info, epoch] : checkpoints_.ListValid(stage)) {
-      if (info.step <= commit_step && !change.policy.origin_steps.contains(info.step)) {
+      if (info.step <= commit_step && !change.policy.origin_steps.contains(info.step) &&
+          !IsSavedOnlyForOtherRule(*change.previous, context_.retention, info.step)) {
         stored_steps.insert(info.step);
       }
     }

@@ -27,6 +27,8 @@ class PolicyAdopter {
 
   // Runs on the disk thread, in the job that opens `store`. Its log ends at `log_end`.
   Completion PlanChange(Store& store, Step log_end);
+  // `stored_rules` are those of other workers under which the previous process has run.
+  void DropPinsOfOtherRules(const std::map<WorkerName, RetentionRule>& stored_rules);
   void OnRequest(const WorkerName& source, const StoredStagesRequest& request);
   void OnReply(const WorkerName& source, const StoredStagesReply& reply);
   void ApplyChange(const WorkerRoster& roster);

@@ -10,6 +10,20 @@ constexpr Duration kPinTimeout = seconds(30);
 
 }  // namespace
 
+void PolicyMerger::OnStoreOpened(RetentionHistory history) {
+  const Step log_end = ledger_.GetDurableStep();
+  if (history.known_rules.empty()) unobserved_step_ = log_end;
+  context_.retention_history = std::move(history);
+  RecordRules(context_.retention, log_end);
+}
+
+void PolicyMerger::RecordRules(const RetentionPolicy& policy, Step last_step) {
+  if (!context_.retention_history) return;
+  const RetentionChange change{context_.run_index, last_step, ledger_.GetDurableStep()};
+  context_.retention_history->AddRules(
+      policy, change.commit_step > unobserved_step_ ? std::optional(change) : std::nullopt);
+}
+
 bool PolicyMerger::RetireRule(const WorkerName& name, const RetentionRule& rule) {
   const RetentionRule* previous_rule = FindOrNull(context_.differing_rules, name);
   if (previous_rule == nullptr || *previous_rule == rule || !rule.IsValid() ||
@@ -21,35 +35,10 @@ bool PolicyMerger::RetireRule(const WorkerName& name, const RetentionRule& rule)
          adopter_.PinStepsOfPeer(name, *previous_rule, rule);
 }
 
-// RetentionReport::absent_rules has no names, so a rule is stored only if one worker alone can have
-// it. A guess among several would pass it from one absent worker to the next without an end.
-void PolicyMerger::InferRuleOfUnseenWorker() {
-  std::map<WorkerName, RetentionRule>& rules = context_.differing_rules;
-  for (const auto& [name, rule] : rules) attributed_rules_.insert(rule);
-  std::set<RetentionRule> unattributed_rules;
-  for (const WorkerInfo* worker : membership_.ListReachable()) {
-    for (const RetentionRule& rule : worker->GetRetentionReport().absent_rules) {
-      if (rule.IsValid() && rule != context_.own_retention.GetRule() &&
-          !attributed_rules_.contains(rule)) {
-        unattributed_rules.insert(rule);
-      }
-    }
-  }
-  if (unattributed_rules.size() != 1) return;
-  std::vector<RosterEntry> candidates = roster_.ListAbsentWorkers();
-  std::erase_if(candidates, [&](const RosterEntry& entry) {
-    return membership_.FindRecord(entry.name) != nullptr || rules.contains(entry.name);
-  });
-  if (candidates.size() != 1) return;
-  rules[candidates.front().name] = *unattributed_rules.begin();
-  attributed_rules_.merge(unattributed_rules);
-}
-
 // Only differing rules are stored, so an absent worker follows a change of all others' settings.
 void PolicyMerger::UpdateDifferingRules() {
   std::map<WorkerName, RetentionRule>& rules = context_.differing_rules;
   const RetentionRule own_rule = context_.own_retention.GetRule();
-  InferRuleOfUnseenWorker();
   context_.absent_rules.clear();
   for (const WorkerInfo* worker : membership_.ListReachable()) {
     const RetentionRule rule = worker->GetRetentionReport().rule.value_or(context_.default_rule);
@@ -62,7 +51,6 @@ void PolicyMerger::UpdateDifferingRules() {
       continue;
     }
     rules[worker->name] = rule;
-    attributed_rules_.insert(rule);
     if (!reported_rules_.insert(rule).second) continue;
     context_.RecordWarning(fmt::format(
         "worker {} has other [checkpoint] settings (commit_every {}, keep_last {}, snapshot_every "
@@ -122,8 +110,11 @@ bool PolicyMerger::UpdatePolicy() {
   const bool is_uniform = policy.peer_rules.empty() && !context_.retired_retention;
   next_update_time_ = is_uniform ? Time::max() : context_.now + kRefreshInterval;
   policy.stop_step = context_.retention.stop_step;
-  if (is_changed) context_.retention = std::move(policy);
-  return is_changed;
+  if (!is_changed) return false;
+  RecordRules(policy,
+              ledger_.GetDurableStep() + context_.retention.commit_every + kMaxUncommittedSteps);
+  context_.retention = std::move(policy);
+  return true;
 }
 
 }  // namespace farpipe

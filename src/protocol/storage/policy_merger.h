@@ -13,10 +13,16 @@ namespace farpipe {
 // the same policy. See journal/bug-m413-mixed-retention.md.
 class PolicyMerger {
  public:
-  PolicyMerger(Context& context, const Membership& membership, const WorkerRoster& roster,
-               PolicyAdopter& adopter)
-      : context_(context), membership_(membership), roster_(roster), adopter_(adopter) {}
+  PolicyMerger(Context& context, const Membership& membership, const Ledger& ledger,
+               const WorkerRoster& roster, PolicyAdopter& adopter)
+      : context_(context),
+        membership_(membership),
+        ledger_(ledger),
+        roster_(roster),
+        adopter_(adopter) {}
 
+  // `history` is the stored one. Call it after the ledger has its log.
+  void OnStoreOpened(RetentionHistory history);
   // Call it before anything uses Context::retention. Returns whether that has changed.
   bool UpdatePolicy();
 
@@ -25,19 +31,21 @@ class PolicyMerger {
   void UpdateDifferingRules();
   // Returns whether `rule` may replace the stored rule of worker `name`, whose steps it pins first.
   bool RetireRule(const WorkerName& name, const RetentionRule& rule);
-  void InferRuleOfUnseenWorker();
+  // Maintains Context::retention_history. See RetentionChange for `last_step`.
+  void RecordRules(const RetentionPolicy& policy, Step last_step);
   void ExpireRetiredPolicy();
 
   Context& context_;
   const Membership& membership_;
+  const Ledger& ledger_;
   const WorkerRoster& roster_;
   PolicyAdopter& adopter_;
   std::optional<uint64_t> membership_version_;        // At the last update.
   std::map<WorkerName, RetentionRule> merged_rules_;  // Context::differing_rules after it.
-  std::set<RetentionRule> attributed_rules_;          // All that Context::differing_rules has had.
   Time next_update_time_ = Time::min();               // Absent workers are forgotten in time.
   Time retirement_deadline_ = Time::min();            // Of Context::retired_retention.
   std::set<RetentionRule> reported_rules_;
+  Step unobserved_step_;  // Up to this one, the rules in force are unknown.
 };
 
 }  // namespace farpipe

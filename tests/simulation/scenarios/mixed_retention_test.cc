@@ -1,7 +1,6 @@
 // Workers with different [checkpoint] settings, and what a finished run still has on its disks.
 
-#include <gtest/gtest-spi.h>
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
 #include "simulation/cluster.h"
 #include "store/store_reader.h"
@@ -117,9 +116,9 @@ class MixedRetentionTest : public testing::Test {
     cluster_->RunFor(90s);
   }
 
-  void LengthenRun() {
-    oracle_ = ComputeOracle(
-        CreateMinimalRun(2, "scalar", {"training.steps=600", "training.microbatches=2"}));
+  void LengthenRun(int step_count = 600) {
+    oracle_ = ComputeOracle(CreateMinimalRun(
+        2, "scalar", {fmt::format("training.steps={}", step_count), "training.microbatches=2"}));
   }
 
   bool StoresStep(const WorkerName& name, int64_t step) {
@@ -203,7 +202,7 @@ TEST_F(MixedRetentionTest, ReplacementsKeepTheRuleOfAnAbsentWorkerThatTheyHaveNo
   EXPECT_TRUE(StoresStep("c2", 10));
 }
 
-// The open bug M508. With two absent workers, a joiner cannot tell which one has the rule.
+// M508.
 TEST_F(MixedRetentionTest, ReplacementsKeepTheRuleOfOneOfTwoAbsentWorkers) {
   LengthenRun();
   Cluster& cluster = StartClusterWithOneHigherCount();
@@ -211,7 +210,8 @@ TEST_F(MixedRetentionTest, ReplacementsKeepTheRuleOfOneOfTwoAbsentWorkers) {
   cluster.RunUntilCommit(Step(25));
   ASSERT_TRUE(StoresStep("a", 10));
   ReplaceWorkers({"a", "c"});
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(StoresStep("a2", 10)) << "bug M508", "bug M508");
+  EXPECT_TRUE(StoresStep("a2", 10));
+  EXPECT_TRUE(StoresStep("c2", 10));
 }
 
 TEST_F(MixedRetentionTest, ForgettingAWorkerEndsItsRuleAfterARestartOfAllOthers) {
@@ -228,7 +228,7 @@ TEST_F(MixedRetentionTest, ForgettingAWorkerEndsItsRuleAfterARestartOfAllOthers)
   EXPECT_TRUE(cluster.RunUntil([&] { return !StoresStep("a", 10); }, 60s));
 }
 
-// The open bug S504. The rule of `d` is applied to the steps before its start.
+// S504. The rule of `e` does not apply to the steps before its start.
 TEST_F(MixedRetentionTest, ASnapshotThatWasNeverDueIsNotReportedAsUnmirrored) {
   Cluster& cluster = StartCluster({}, {});
   cluster.RunUntilCommit(Step(25));
@@ -241,8 +241,53 @@ TEST_F(MixedRetentionTest, ASnapshotThatWasNeverDueIsNotReportedAsUnmirrored) {
   cluster.KillWorker(joiner);
   const Machine& machine = cluster.GetMachine("a");
   ASSERT_TRUE(cluster.RunUntil([&] { return machine.outcome.has_value(); }, 900s));
-  const bool is_unmirrored = machine.outcome.value().is_unmirrored;
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_unmirrored) << "bug S504", "bug S504");
+  EXPECT_FALSE(machine.outcome.value().is_unmirrored) << machine.outcome.value().message;
+}
+
+TEST_F(MixedRetentionTest, ReplacementsKnowTheSnapshotsThatARestartHasNotMadeDue) {
+  LengthenRun(160);
+  Cluster& cluster = StartCluster({"a", "b", "c", "d"}, CreateSettings(25));
+  cluster.RunUntilCommit(Step(40));
+  for (const char* name : {"a", "b", "c", "d"}) RestartWorker(name, kSettings);
+  cluster.RunUntilCommit(Step(60));
+  for (const char* name : {"a", "b", "c", "d"}) {
+    WorkerConfig worker = cluster.GetMachine(name).worker;
+    worker.name += "2";
+    cluster.StartWorker(cluster.AddMachine(std::move(worker)));
+  }
+  cluster.RunUntilCommit(Step(80));
+  for (const char* name : {"a", "b", "c", "d"}) {
+    Machine& machine = cluster.GetMachine(name);
+    machine.process->GetNode().RequestDrain();
+    ASSERT_TRUE(cluster.RunUntil([&] { return !machine.process; }, 120s));
+  }
+  const Machine& machine = cluster.GetMachine("a2");
+  ASSERT_TRUE(cluster.RunUntil([&] { return machine.outcome.has_value(); }, 900s));
+  EXPECT_FALSE(machine.outcome.value().is_unmirrored) << machine.outcome.value().message;
+}
+
+TEST_F(MixedRetentionTest, AMissingSnapshotThatWasDueAfterAChangeIsReportedAsUnmirrored) {
+  Cluster& cluster = StartCluster({}, {});
+  cluster.RunUntilCommit(Step(15));
+  WorkerConfig worker = cluster.GetMachine("d").worker;
+  worker.name = "e";
+  Machine& joiner = cluster.AddMachine(std::move(worker));
+  joiner.settings = CreateSettings(7);
+  cluster.StartWorker(joiner);
+  cluster.RunUntilCommit(Step(50));
+  for (Machine* machine : cluster.ListMachines()) cluster.KillWorker(*machine);
+  for (const char* name : {"a", "b", "c", "d"}) {
+    Machine& machine = cluster.GetMachine(name);
+    for (const CheckpointFile& file :
+         StoreReader(machine.disk, kStateDirectory).ListAllCheckpointFiles()) {
+      if (file.step == Step(10) || file.step == Step(42)) machine.disk.RemoveFile(file.path);
+    }
+    cluster.StartWorker(machine);
+  }
+  const Machine& machine = cluster.GetMachine("a");
+  ASSERT_TRUE(cluster.RunUntil([&] { return machine.outcome.has_value(); }, 900s));
+  EXPECT_TRUE(machine.outcome.value().is_unmirrored);
+  EXPECT_THAT(machine.outcome.value().message, testing::HasSubstr("Step 10, 42 is not mirrored"));
 }
 
 TEST_F(MixedRetentionTest, ASlowDiskDeletesWhatAShortForkHasAbandonedBeforeItsWorkerExits) {

@@ -1,0 +1,34 @@
+"""M520: a copy that has been written, but cannot be read, is no mirror."""
+
+import pytest
+from test_end_evidence import (PINNED_STEP, WORKERS, forked_machines,  # noqa: F401
+                               list_pinned_paths)
+from test_mirroring import machines  # noqa: F401
+
+
+def wait_for_disk_error(cluster, name):
+    cluster.wait_for_status("a0", lambda status: status["phase"] == "mirroring"
+                            and f"{name} cannot store" in status["waiting_for"])
+
+
+@pytest.mark.parametrize("step", [5, 12])
+def test_run_waits_for_a_site_that_cannot_read_a_retained_step(machines, step):  # noqa: F811
+    machines.configure({"training.steps": 12})
+    machines.faults.set_rules(f"read b1/checkpoints/step{step:09} errno 5")
+    machines.start_workers("a0", "a1", "b1")
+    wait_for_disk_error(machines, "b1")
+    machines.faults.set_rules()
+    machines.wait_for_exits()
+    machines.export_step(["b1"], step)
+
+
+def test_status_names_a_disk_that_cannot_read_an_abandoned_pin(run, forked_machines):  # noqa: F811
+    for path in list_pinned_paths(run, ["b1", "b1x"]):
+        path.unlink()
+    forked_machines.faults.set_rules(*(
+        f"read {name}/checkpoints/step{PINNED_STEP:09} errno 5" for name in ("b1", "b1x")))
+    forked_machines.start_workers(*WORKERS)
+    forked_machines.wait_for_status("a0", lambda status: "cannot store" in status["waiting_for"])
+    forked_machines.faults.set_rules()
+    forked_machines.wait_for_exits()
+    forked_machines.export_step(["b1", "b1x"], PINNED_STEP, "--run", 0)
