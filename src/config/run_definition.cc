@@ -177,6 +177,13 @@ bool RunDefinition::CanStartFrom(Step step) const {
          (step > Step(0) || origin.initial_weights_digest.empty() || initial_weights != nullptr);
 }
 
+int RunDefinition::CountDelayedMicrobatches(Stage stage) const {
+  if (!HasPartialDelay()) return training.update_delay * training.microbatches;
+  const int boundary_count = GetStageCount() - 1;
+  const int share = training.delayed_microbatches * (boundary_count - stage.value());
+  return std::min<int>(training.microbatches, DivideRoundingUp(share, std::max(boundary_count, 1)));
+}
+
 bool RunDefinition::IsValidationStep(Step step) const {
   if (training.validation_microbatches == 0 || step < Step(1)) return false;
   return step == Step(training.steps) ||
@@ -268,6 +275,10 @@ void ValidateDefinition(const RunDefinition& definition) {
         "training.precision = \"int8\" supports attention heads of at most {} elements, got {}; "
         "set it to \"bf16\"",
         kMaxInt8BlockSize, definition.model.GetHeadSize());
+  }
+  if (definition.HasPartialDelay() && training.update_delay == 0) {
+    throw Error("training.delayed_microbatches ({}) needs training.update_delay = 1",
+                training.delayed_microbatches);
   }
   if (definition.optimizer.decay_steps > training.steps) {
     throw Error("optimizer.decay_steps ({}) must be at most training.steps ({})",

@@ -65,6 +65,9 @@ struct TrainingSettings {
   // and pipeline fill, drain and replica sums are hidden. It is off because it costs loss per
   // step; turn it on where those dominate the step time. See journal/update-delay.md.
   int update_delay = 0;
+  // If positive, update_delay applies to the weights of only this many microbatches in the first
+  // stage, and of linearly fewer in later ones, down to none in the last. 0 delays all of them.
+  int delayed_microbatches = 0;
   std::string precision = "bf16";   // Of the operands of matrix products: "bf16" or "int8".
   int int8_version = kInt8Version;  // Only stored for "int8".
   // "exact", or "sampled": the gradients of attention and of the logits are unbiased estimates.
@@ -157,6 +160,15 @@ struct RunDefinition {
   // Whether the run can be evaluated, exported and forked, but not trained.
   bool HasRetiredInt8() const {
     return GetNumberFormat() == NumberFormat::kInt8 && training.int8_version != kInt8Version;
+  }
+  // Whether some microbatches wait for the latest update although training.update_delay is 1.
+  bool HasPartialDelay() const { return training.delayed_microbatches > 0; }
+  // The number of a step's first microbatches whose GetWeightDelay is 1.
+  int CountDelayedMicrobatches(Stage stage) const;
+  // The microbatch of step n needs the stage's state n - 1 - GetWeightDelay, or state n - 1. The
+  // codecs of every microbatch are delayed by training.update_delay.
+  int GetWeightDelay(Stage stage, Microbatch microbatch) const {
+    return microbatch.value() < CountDelayedMicrobatches(stage) ? 1 : 0;
   }
   bool IsValidationStep(Step step) const;
   // Both count tokens up to and including `step`, which is not before the fork.

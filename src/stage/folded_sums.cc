@@ -85,10 +85,13 @@ void UnfoldInput(const StageContext& context, const FoldedTensors& folded, const
                    context.total_layout.GetTensor(total, index), pool);
     }
   }
+  // With a partial delay, the sum is a gradient of the product at two points. The current factors
+  // split all of it.
+  const RunDefinition& definition = *context.definition;
+  const bool is_delayed = definition.training.update_delay > 0 && !definition.HasPartialDelay();
   const auto get_weights = [&](size_t index) {
-    return context.parameters[index].GetSlot(
-        parent.bytes.span(),
-        context.definition->training.update_delay > 0 ? Slot::kPreviousWeights : Slot::kWeights);
+    return context.parameters[index].GetSlot(parent.bytes.span(),
+                                             is_delayed ? Slot::kPreviousWeights : Slot::kWeights);
   };
   for (const size_t index : folded.projections) {
     SplitGainGradient(context.total_layout.GetTensor(total, index), get_weights(index),

@@ -81,6 +81,7 @@ StatePtr StageEngine::CreateInitialState(ThreadPool& pool) const {
     const std::span<float> weights = builder.GetSlot(parameter, Slot::kWeights);
     InitializeWeights(context, parameter, weights, pool);
     CopySlot(weights, builder.GetSlot(parameter, Slot::kPreviousWeights));
+    CopySlot(weights, builder.GetSlot(parameter, Slot::kPredictedWeights));
     for (const Slot slot : {Slot::kFirstMoment, Slot::kSecondMoment, Slot::kLastUpdate}) {
       const std::span<float> values = builder.GetSlot(parameter, slot);
       std::fill(values.begin(), values.end(), 0.0F);

@@ -19,11 +19,14 @@ namespace farpipe {
 enum class Slot : uint8_t {
   kWeights,
   kFirstMoment,
-  kSecondMoment,     // With AdamW only.
-  kPreviousWeights,  // With update_delay only: kWeights of the parent state.
-  kLastUpdate,       // With update_delay only.
+  kSecondMoment,  // With AdamW only.
+  // For the delayed microbatches of the next step: kPredictedWeights of the parent state, or its
+  // kWeights if all microbatches are delayed.
+  kPreviousWeights,
+  kLastUpdate,        // Only if all microbatches are delayed.
+  kPredictedWeights,  // With a partial delay: for the delayed microbatches of the step after next.
 };
-inline constexpr size_t kSlotCount = 5;
+inline constexpr size_t kSlotCount = 6;
 
 // A trainable tensor. One list of these drives initialization, the state's layout, the layout of
 // gradient sums, the update and export.

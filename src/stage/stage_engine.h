@@ -61,8 +61,8 @@ double ComputeValidationLoss(const RunDefinition& definition, int64_t loss_sum);
 // distinct Activations objects, except that a GradientSum must not change while it is encoded.
 // Results do not depend on `pool`.
 //
-// State n can compute the tasks of steps n + 1 to n + 1 + update_delay, with identical results
-// whichever state is used.
+// State n can compute the tasks of step n + 1, and those of step n + 2 whose
+// RunDefinition::GetWeightDelay is 1, with identical results whichever state is used.
 class StageEngine {
  public:
   // `dataset` may be null except on stage 0.

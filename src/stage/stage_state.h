@@ -45,7 +45,18 @@ class StageState {
   std::shared_ptr<ModelCache> model_cache = std::make_shared<ModelCache>();
   // For Slot::kPreviousWeights. Shared with the parent state, which has the same values.
   std::shared_ptr<ModelCache> previous_model_cache = std::make_shared<ModelCache>();
+  std::shared_ptr<ModelCache> predicted_model_cache = std::make_shared<ModelCache>();
+
+  const std::shared_ptr<ModelCache>& GetModelCache(Slot slot) const {
+    if (slot == Slot::kWeights) return model_cache;
+    return slot == Slot::kPreviousWeights ? previous_model_cache : predicted_model_cache;
+  }
 };
+
+// The slot of state n with the weights for the delayed microbatches of step n + 2.
+inline Slot GetDelayedSlot(const RunDefinition& definition) {
+  return definition.HasPartialDelay() ? Slot::kPredictedWeights : Slot::kWeights;
+}
 
 // Assembles a new state in place.
 class StateBuilder {

@@ -43,8 +43,9 @@ StageUpdate::StageUpdate(const StageContext& context, StatePtr parent,
   const ScopedFlushToZero flush_to_zero;
   const RunDefinition& definition = *context.definition;
   // The parent stays until its successor commits, but only a repeated task needs these weights.
-  (definition.training.update_delay > 0 ? parent_->previous_model_cache : parent_->model_cache)
-      ->Release();
+  parent_->previous_model_cache->Release();
+  if (definition.training.update_delay == 0 || definition.HasPartialDelay())
+    parent_->model_cache->Release();
   total_ = std::make_shared<Buffer<float>>(context.total_layout.value_count);
   DecodeSegment(segment, sums, pool);
 
@@ -137,8 +138,12 @@ TensorUpdate StageUpdate::DescribeTensorUpdate(size_t index) {
 void StageUpdate::FinishParameter(size_t index) {
   const Parameter& parameter = context_.parameters[index];
   const std::span<float> previous_weights = builder_->GetSlot(parameter, Slot::kPreviousWeights);
-  std::copy_n(parameter.GetSlot(parent_->bytes.span(), Slot::kWeights).begin(),
-              previous_weights.size(), previous_weights.begin());
+  std::copy_n(
+      parameter.GetSlot(parent_->bytes.span(), GetDelayedSlot(*context_.definition)).begin(),
+      previous_weights.size(), previous_weights.begin());
+  const std::span<float> predicted_weights = builder_->GetSlot(parameter, Slot::kPredictedWeights);
+  std::copy_n(builder_->GetSlot(parameter, Slot::kWeights).begin(), predicted_weights.size(),
+              predicted_weights.begin());
   weight_square_sums_[index] = ComputeSquareSum(builder_->GetSlot(parameter, Slot::kWeights));
 }
 
@@ -217,7 +222,8 @@ StatePtr StageUpdate::Finish() && {
        .loss = ComputeMeanLoss(scalars_.loss, definition.training.microbatches),
        .metrics = StateMetrics(std::move(metrics))});
   state->total_digest = total_digest_;
-  if (definition.training.update_delay > 0) state->previous_model_cache = parent_->model_cache;
+  if (definition.training.update_delay > 0)
+    state->previous_model_cache = parent_->GetModelCache(GetDelayedSlot(definition));
   return state;
 }
 

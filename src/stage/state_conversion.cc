@@ -12,7 +12,7 @@ void CopyParameter(const Parameter& parameter, const Parameter& source, ByteSpan
   for (size_t index = 0; index < kSlotCount; ++index) {
     const auto slot = static_cast<Slot>(index);
     std::span<const float> values = source.GetSlot(parent_bytes, slot);
-    if (slot == Slot::kPreviousWeights) {
+    if (slot == Slot::kPreviousWeights || slot == Slot::kPredictedWeights) {
       if (values.empty()) values = source.GetSlot(parent_bytes, Slot::kWeights);
     } else if (slot != Slot::kWeights && parameter.rule != source.rule) {
       values = {};  // The moments of Muon and AdamW have different scales.
