@@ -179,9 +179,11 @@ bool RunDefinition::CanStartFrom(Step step) const {
 
 int RunDefinition::CountDelayedMicrobatches(Stage stage) const {
   if (!HasPartialDelay()) return training.update_delay * training.microbatches;
-  const int boundary_count = GetStageCount() - 1;
-  const int share = training.delayed_microbatches * (boundary_count - stage.value());
-  return std::min<int>(training.microbatches, DivideRoundingUp(share, std::max(boundary_count, 1)));
+  const size_t boundary_count = std::max(GetStageCount() - 1, 1);
+  const size_t later_count = GetStageCount() - 1 - stage.value();
+  return std::min<int>(training.microbatches,
+                       DivideRoundingUp(training.delayed_microbatches * later_count * later_count,
+                                        boundary_count * boundary_count));
 }
 
 bool RunDefinition::IsValidationStep(Step step) const {
@@ -197,7 +199,7 @@ PipelineShape RunDefinition::GetPipelineShape() const {
           .microbatch_count = training.microbatches,
           .microbatch_size = training.microbatch_size,
           .sequence_length = training.sequence_length,
-          .update_delay = training.update_delay,
+          .update_delay = training.GetMaxDelay(),
           .validation_share = ComputeValidationShare(*this),
           .parent_ranks = origin.fork.ranks.empty() ? origin.initial_ranks : origin.fork.ranks,
           .lowers_scalar_bits = origin.fork.lowers_scalar_bits || !origin.initial_ranks.empty(),
@@ -276,9 +278,11 @@ void ValidateDefinition(const RunDefinition& definition) {
         "set it to \"bf16\"",
         kMaxInt8BlockSize, definition.model.GetHeadSize());
   }
-  if (definition.HasPartialDelay() && training.update_delay == 0) {
-    throw Error("training.delayed_microbatches ({}) needs training.update_delay = 1",
-                training.delayed_microbatches);
+  if (definition.HasPartialDelay() && training.update_delay > 0) {
+    throw Error(
+        "training.update_delay = 1 delays all microbatches, so it excludes "
+        "training.delayed_microbatches ({}); set one of them to 0",
+        training.delayed_microbatches);
   }
   if (definition.optimizer.decay_steps > training.steps) {
     throw Error("optimizer.decay_steps ({}) must be at most training.steps ({})",

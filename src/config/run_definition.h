@@ -65,8 +65,9 @@ struct TrainingSettings {
   // and pipeline fill, drain and replica sums are hidden. It is off because it costs loss per
   // step; turn it on where those dominate the step time. See journal/update-delay.md.
   int update_delay = 0;
-  // If positive, update_delay applies to the weights of only this many microbatches in the first
-  // stage, and of linearly fewer in later ones, down to none in the last. 0 delays all of them.
+  // Instead, overlaps steps by only this many microbatches in the first stage, and by
+  // quadratically fewer in later ones, down to none in the last. They use a prediction of the
+  // latest update. See journal/delayed-microbatches.md.
   int delayed_microbatches = 0;
   std::string precision = "bf16";   // Of the operands of matrix products: "bf16" or "int8".
   int int8_version = kInt8Version;  // Only stored for "int8".
@@ -89,6 +90,9 @@ struct TrainingSettings {
   // Empty, or a first and a last step, whose batches are not trained on: from the first step on,
   // the run reads the batches that follow them.
   std::vector<int> skip_batches;
+
+  // 1 if consecutive steps overlap. Then the codecs of step n are those of state n - 2.
+  int GetMaxDelay() const { return update_delay > 0 || delayed_microbatches > 0 ? 1 : 0; }
 };
 
 // Names the arithmetic of release 0.1.0. Later arithmetic is selected by settings, so that earlier
@@ -161,12 +165,11 @@ struct RunDefinition {
   bool HasRetiredInt8() const {
     return GetNumberFormat() == NumberFormat::kInt8 && training.int8_version != kInt8Version;
   }
-  // Whether some microbatches wait for the latest update although training.update_delay is 1.
   bool HasPartialDelay() const { return training.delayed_microbatches > 0; }
   // The number of a step's first microbatches whose GetWeightDelay is 1.
   int CountDelayedMicrobatches(Stage stage) const;
   // The microbatch of step n needs the stage's state n - 1 - GetWeightDelay, or state n - 1. The
-  // codecs of every microbatch are delayed by training.update_delay.
+  // codecs of every microbatch are delayed by training.GetMaxDelay().
   int GetWeightDelay(Stage stage, Microbatch microbatch) const {
     return microbatch.value() < CountDelayedMicrobatches(stage) ? 1 : 0;
   }

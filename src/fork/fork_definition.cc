@@ -112,7 +112,7 @@ void SetMixtureStart(const RunDefinition& parent, const RunRecord& parent_record
 // A fork whose results equal those of release 0.3.0 also keeps the ID that it had there.
 void SetCodecConversion(const RunDefinition& parent, RunDefinition& definition) {
   ForkPoint& fork = definition.origin.fork;
-  fork.repacks_codec = definition.training.update_delay > 0 &&
+  fork.repacks_codec = definition.training.GetMaxDelay() > 0 &&
                        definition.GetNumberFormat() != parent.GetNumberFormat();
   for (bool* flag : {&fork.lowers_scalar_bits, &fork.keeps_ranks_with_bits}) {
     const std::vector<int> legacy_ranks = ListSubspaceRanks(definition);

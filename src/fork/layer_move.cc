@@ -6,6 +6,7 @@
 
 #include "config/method_description.h"
 #include "stage/stage_state.h"
+#include "stage/state_conversion.h"
 #include "stage/state_sizes.h"
 
 namespace farpipe {
@@ -94,12 +95,7 @@ SharedBytes LayerMove::ComputeState(size_t stage) const {
       const auto match = std::ranges::find(source.parameters, parameter.name, &Parameter::name);
       if (match == source.parameters.end()) continue;
       if (!state) state = DecodeStageState(source, read_state_(index.value()), pool);
-      for (size_t slot = 0; slot < kSlotCount; ++slot) {
-        const std::span values = match->GetSlot(state->bytes.span(), static_cast<Slot>(slot));
-        const std::span target = builder.GetSlot(parameter, static_cast<Slot>(slot));
-        FARPIPE_CHECK(values.size() == target.size());
-        std::ranges::copy(values, target.begin());
-      }
+      CopyParameter(parameter, *match, state->bytes.span(), builder);
       ++copied_count;
     }
   }

@@ -65,7 +65,7 @@ ModelTensors CollectStageTensors(const CommittedStep& step, Stage stage, ThreadP
       entry != model.weights.end()) {
     // The version that validation uses.
     const CodecPtr codec = GetCodecVersion(
-        *state->codec_state, state->info.step + 1 + model.definition.training.update_delay);
+        *state->codec_state, state->info.step + 1 + model.definition.training.GetMaxDelay());
     entry->second.bytes = {codec, AsBytes(GetProjector(*codec))};
     const ByteSpan codec_state = GetCodecStateBytes(*state->codec_state);
     model.codec_states[GetCodecStateName(stage)] = {

@@ -25,7 +25,7 @@ class Validator {
 
   // Returns the sum of the losses of `count` microbatches.
   int64_t RunPass(int first_index, int count) {
-    const Step codec_step = step_.record.step + 1 + definition_->training.update_delay;
+    const Step codec_step = step_.record.step + 1 + definition_->training.GetMaxDelay();
     std::vector<SharedBytes> messages(count);
     CodecPtr codec;
     std::atomic<int64_t> loss_sum = 0;

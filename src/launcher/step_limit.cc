@@ -121,7 +121,7 @@ StepLimit ComputeStepLimit(const Config& config, const std::vector<StageCost>& c
   // The next step starts only after the first stage's update.
   critical_path_seconds = std::max(critical_path_seconds, limit.round_trip_seconds) +
                           costs.front().update_seconds / capacities.front().max_speed;
-  const bool is_synchronous = config.definition.training.update_delay == 0;
+  const bool is_synchronous = config.definition.training.GetMaxDelay() == 0;
   limit.seconds_with_fill_and_drain =
       std::max(limit.seconds, is_synchronous ? critical_path_seconds : 0);
   return limit;

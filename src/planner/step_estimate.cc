@@ -31,7 +31,7 @@ StepModel CreateModel(const Config& config, const std::vector<WorkerConfig>& wor
                       double lan_bytes_per_second) {
   StepModel model{CreateClusterModel(config.definition, config.runtime),
                   ListTraffic(config.definition, profiles), GetLinkProperties(config.cluster.links),
-                  config.definition.training.update_delay == 0};
+                  config.definition.training.GetMaxDelay() == 0};
   ClusterModel& cluster = model.cluster;
   for (size_t stage = 0; stage < profiles.size(); ++stage) {
     const StageCost& cost = profiles[stage].tasks;

@@ -47,14 +47,16 @@ RunDefinition CreateMinimalDefinition(const RunDefinition& definition) {
     sample.compression = {.defaults = {.ratio = 1}};
     return CountStageFlops(sample, 1) / CountStageFlops(sample, 0);
   };
-  RunDefinition minimal{.model = {kSize, kSize, kSize, 1, definition.model.layers_per_stage},
-                        .training = {.steps = 2 * kMaxStepCount,
-                                     .microbatches = definition.training.microbatches,
-                                     .sequence_length = 8,
-                                     .validate_every = 0,
-                                     .validation_microbatches = 0,
-                                     .update_delay = definition.training.update_delay},
-                        .compression = {.defaults = {.ratio = 1}}};
+  RunDefinition minimal{
+      .model = {kSize, kSize, kSize, 1, definition.model.layers_per_stage},
+      .training = {.steps = 2 * kMaxStepCount,
+                   .microbatches = definition.training.microbatches,
+                   .sequence_length = 8,
+                   .validate_every = 0,
+                   .validation_microbatches = 0,
+                   .update_delay = definition.training.update_delay,
+                   .delayed_microbatches = definition.training.delayed_microbatches},
+      .compression = {.defaults = {.ratio = 1}}};
   minimal.model.vocab_size = static_cast<int>(std::clamp<double>(
       kSize * compute_head_share(definition) / compute_head_share(minimal), 2, 1024));
   // Both have about as many segments, although the matrices of a layer now have one size.

@@ -87,8 +87,7 @@ void UnfoldInput(const StageContext& context, const FoldedTensors& folded, const
   }
   // With a partial delay, the sum is a gradient of the product at two points. The current factors
   // split all of it.
-  const RunDefinition& definition = *context.definition;
-  const bool is_delayed = definition.training.update_delay > 0 && !definition.HasPartialDelay();
+  const bool is_delayed = context.definition->training.update_delay > 0;
   const auto get_weights = [&](size_t index) {
     return context.parameters[index].GetSlot(parent.bytes.span(),
                                              is_delayed ? Slot::kPreviousWeights : Slot::kWeights);

@@ -104,6 +104,7 @@ struct StageContext {
   size_t first_receiver_term = 0;
   size_t end_receiver_term = 0;
 
+  bool HasSlot(const Parameter& parameter, Slot slot) const;
   bool HasAttentionScoreTerm() const {
     return shape.number_format == NumberFormat::kInt8 && shape.layer_count > 0;
   }

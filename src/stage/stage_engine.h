@@ -32,7 +32,7 @@ Digest GetTotalDigest(const StageState& state);
 // The canonical encoding, which is what a checkpoint stores. Does not copy.
 SharedBytes GetStateBytes(const StatePtr& state);
 // The codec version that the next stage needs for the messages of `step`, where `step` is one that
-// `state` can compute. Validation of state n uses the codec of step n + 1 + update_delay.
+// `state` can compute. Validation of state n uses the codec of step n + 1 + GetMaxDelay().
 SharedBytes GetCodecBytes(const StatePtr& state, Step step);
 // This stage's term of the projector gradient and its codebook statistics from the state's step.
 // The previous stage needs it for its next update. Never empty, except on stage 0.

@@ -25,6 +25,9 @@ SharedBytes AlignForFloats(SharedBytes bytes) {
 }
 
 constexpr std::string_view kTensorPrefix = "tensor ";
+constexpr std::array<std::string_view, kSlotCount> kSlotNames = {
+    "weights",          "first_moment", "second_moment",
+    "previous_weights", "last_update",  "predicted_weights"};
 
 // Splits the text before the first zero into the definition and the list of tensors.
 std::pair<std::string_view, std::string_view> SplitStoredText(ByteSpan bytes) {
@@ -187,17 +190,19 @@ StatePtr DecodeStageState(const StageContext& context, SharedBytes bytes, Thread
   return state;
 }
 
-Bytes EncodeStateDefinition(const RunDefinition& definition,
-                            const std::vector<Parameter>& parameters) {
+Bytes EncodeStateDefinition(const StageContext& context) {
+  const RunDefinition& definition = *context.definition;
   constexpr size_t kAlignmentBytes = 64;
   std::string text = fmt::format("{}\n", fmt::join(ListDefinition(definition), "\n"));
   if (!IsLegacyDefinition(definition)) {  // Otherwise the state must keep the bytes of 0.1.0.
-    for (const Parameter& parameter : parameters) {
-      text +=
-          fmt::format("{}{} {} {} weights first_moment{}{}\n", kTensorPrefix, parameter.name,
-                      parameter.row_count, parameter.column_count,
-                      parameter.rule == UpdateRule::kAdamW ? " second_moment" : "",
-                      definition.training.update_delay > 0 ? " previous_weights last_update" : "");
+    for (const Parameter& parameter : context.parameters) {
+      text += fmt::format("{}{} {} {}", kTensorPrefix, parameter.name, parameter.row_count,
+                          parameter.column_count);
+      for (size_t slot = 0; slot < kSlotCount; ++slot) {
+        if (context.HasSlot(parameter, static_cast<Slot>(slot)))
+          text += fmt::format(" {}", kSlotNames[slot]);
+      }
+      text += "\n";
     }
   }
   Bytes bytes(text.begin(), text.end());

@@ -83,8 +83,7 @@ StatePtr DecodeStageState(const StageContext& context, SharedBytes bytes, Thread
 
 // The lines of ListDefinition and one for each parameter, terminated by zeros up to a multiple of
 // 64 bytes.
-Bytes EncodeStateDefinition(const RunDefinition& definition,
-                            const std::vector<Parameter>& parameters);
+Bytes EncodeStateDefinition(const StageContext& context);
 // Returns the definition that a verified state encoding carries.
 RunDefinition ReadStateDefinition(ByteSpan state_bytes);
 

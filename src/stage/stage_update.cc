@@ -25,6 +25,12 @@ std::span<const float> GetValues(MatrixView<float> tensor) {
   return {tensor.data, tensor.GetRow(tensor.row_count)};
 }
 
+// Assumes that the next update repeats the last one. `predicted` may be empty.
+void PredictWeights(std::span<const float> before, std::span<const float> after,
+                    std::span<float> predicted) {
+  for (size_t i = 0; i < predicted.size(); ++i) predicted[i] = after[i] + (after[i] - before[i]);
+}
+
 }  // namespace
 
 StageUpdate::StageUpdate(const StageContext& context, StatePtr parent,
@@ -44,8 +50,7 @@ StageUpdate::StageUpdate(const StageContext& context, StatePtr parent,
   const RunDefinition& definition = *context.definition;
   // The parent stays until its successor commits, but only a repeated task needs these weights.
   parent_->previous_model_cache->Release();
-  if (definition.training.update_delay == 0 || definition.HasPartialDelay())
-    parent_->model_cache->Release();
+  if (definition.training.update_delay == 0) parent_->model_cache->Release();
   total_ = std::make_shared<Buffer<float>>(context.total_layout.value_count);
   DecodeSegment(segment, sums, pool);
 
@@ -141,9 +146,9 @@ void StageUpdate::FinishParameter(size_t index) {
   std::copy_n(
       parameter.GetSlot(parent_->bytes.span(), GetDelayedSlot(*context_.definition)).begin(),
       previous_weights.size(), previous_weights.begin());
-  const std::span<float> predicted_weights = builder_->GetSlot(parameter, Slot::kPredictedWeights);
-  std::copy_n(builder_->GetSlot(parameter, Slot::kWeights).begin(), predicted_weights.size(),
-              predicted_weights.begin());
+  PredictWeights(parameter.GetSlot(parent_->bytes.span(), Slot::kWeights),
+                 builder_->GetSlot(parameter, Slot::kWeights),
+                 builder_->GetSlot(parameter, Slot::kPredictedWeights));
   weight_square_sums_[index] = ComputeSquareSum(builder_->GetSlot(parameter, Slot::kWeights));
 }
 
@@ -222,7 +227,7 @@ StatePtr StageUpdate::Finish() && {
        .loss = ComputeMeanLoss(scalars_.loss, definition.training.microbatches),
        .metrics = StateMetrics(std::move(metrics))});
   state->total_digest = total_digest_;
-  if (definition.training.update_delay > 0)
+  if (definition.training.GetMaxDelay() > 0)
     state->previous_model_cache = parent_->GetModelCache(GetDelayedSlot(definition));
   return state;
 }

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 namespace farpipe {
-namespace {
 
 void CopyParameter(const Parameter& parameter, const Parameter& source, ByteSpan parent_bytes,
                    StateBuilder& builder) {
@@ -25,8 +24,6 @@ void CopyParameter(const Parameter& parameter, const Parameter& source, ByteSpan
     }
   }
 }
-
-}  // namespace
 
 StatePtr ConvertParentState(const StageContext& context, const StageContext& parent_context,
                             const StageState& parent, ThreadPool& pool) {

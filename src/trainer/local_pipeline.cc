@@ -183,7 +183,7 @@ double LocalPipeline::ComputeValidation(const std::vector<StatePtr>& states, int
                                         StepWork* work) {
   const TrainingSettings& training = inputs_.definition->training;
   const std::vector<CodecPtr> codecs =
-      DecodeCodecs(states, GetStateInfo(*states.front()).step + 1 + training.update_delay);
+      DecodeCodecs(states, GetStateInfo(*states.front()).step + 1 + training.GetMaxDelay());
   std::atomic<int64_t> loss_sum = 0;
   scheduler_.RunJobs(
       microbatch_count, microbatch_concurrency_, [&](size_t index, ThreadPool& pool) {

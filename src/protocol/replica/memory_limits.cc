@@ -14,8 +14,8 @@ size_t ComputeMinReplicaBytes(const MemorySizes& sizes, const RunDefinition& def
       training.validation_microbatches / 2;
   // The update frees the sum before it creates the next state.
   const size_t step_bytes =
-      std::max(sizes.state_bytes, sizes.sum_bytes) + training.update_delay * sizes.sum_bytes;
-  return sizes.state_bytes + step_bytes + (training.update_delay + 1) * sizes.packed_weight_bytes +
+      std::max(sizes.state_bytes, sizes.sum_bytes) + training.GetMaxDelay() * sizes.sum_bytes;
+  return sizes.state_bytes + step_bytes + (training.GetMaxDelay() + 1) * sizes.packed_weight_bytes +
          2 * sizes.GetReductionBytes() + kMinKeptTotalCount * sizes.encoded_sum_bytes +
          sizes.activation_bytes + message_count * sizes.message_bytes;
 }

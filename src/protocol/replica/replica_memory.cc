@@ -22,7 +22,7 @@ void Replica::AdmitWork(const MemoryStatus& memory) {
   if (const std::optional<Step> newest_step = states_.GetNewestStep();
       newest_step && memory.may_run_ahead) {
     admitted_step_ =
-        std::max(admitted_step_, *newest_step + 1 + context_.node.GetTraining().update_delay);
+        std::max(admitted_step_, *newest_step + 1 + context_.node.GetTraining().GetMaxDelay());
   }
   is_load_admitted_ = NeedsLoad() && (is_load_admitted_ || memory.free_bytes >= 0);
 }
@@ -79,7 +79,7 @@ size_t Replica::ModelUsedBytes() const {
 }
 
 size_t Replica::EstimateStepBytes() const {
-  const size_t task_bytes = (context_.node.GetTraining().update_delay + 1) *
+  const size_t task_bytes = (context_.node.GetTraining().GetMaxDelay() + 1) *
                             (sizes_.sum_bytes + sizes_.packed_weight_bytes);
   return std::max(sizes_.state_bytes, task_bytes) + sizes_.GetReductionBytes();
 }

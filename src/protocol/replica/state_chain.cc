@@ -33,7 +33,7 @@ StatePtr StateChain::Find(Step step) const {
 
 StatePtr StateChain::FindForTasks(Step step) const {
   const StatePtr parent = Find(step - 1);
-  return parent != nullptr ? parent : Find(step - 1 - context_.node.GetTraining().update_delay);
+  return parent != nullptr ? parent : Find(step - 1 - context_.node.GetTraining().GetMaxDelay());
 }
 
 bool StateChain::NeedsLoad(Step step, Step base_step) const {

@@ -31,7 +31,7 @@ ComputeJob StepTasks::CreateForwardJob(const StatePtr& state, const CodecPtr& co
       GetKey(ObjectKind::kActivation, context_.GetInputBoundary(), microbatch);
   // With update_delay, a task's weights are those of `state` or of its parent.
   const StateInfo& info = GetStateInfo(*state);
-  const bool uses_parent = info.step != step_ - 1 - context_.node.GetTraining().update_delay;
+  const bool uses_parent = info.step != step_ - 1 - context_.node.GetTraining().GetMaxDelay();
   const Digest state_digest = uses_parent ? info.parent_digest : info.digest;
   const auto run =
       [this, engine = context_.engine, state, state_digest, input_key, microbatch, stores,

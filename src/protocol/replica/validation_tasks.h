@@ -52,7 +52,7 @@ class ValidationTasks {
   ObjectKey GetKey(Stage boundary, Microbatch microbatch) const {
     return {step_, ObjectKind::kValidation, boundary, microbatch};
   }
-  Step GetCodecStep() const { return step_ + 1 + context_.node.GetTraining().update_delay; }
+  Step GetCodecStep() const { return step_ + 1 + context_.node.GetTraining().GetMaxDelay(); }
 
   ReplicaContext& context_;
   CodecCache& codecs_;

@@ -142,8 +142,8 @@ bool Leader::MayPlan(const StageView& view) const {
 // Plans exist one step ahead of the work, so that subscriptions are in place when it starts. The
 // plan of the base step remains for replicas that are still receiving its sums.
 void Leader::UpdatePlans(const StageView& view) {
-  const Step last_step = std::min(context_.GetFinalStep(),
-                                  view.newest_state_step + 2 + context_.GetTraining().update_delay);
+  const Step last_step = std::min(
+      context_.GetFinalStep(), view.newest_state_step + 2 + context_.GetTraining().GetMaxDelay());
   std::erase_if(plans_, [&](const auto& entry) {
     return entry.first < view.base_step || entry.first > last_step;
   });

@@ -102,7 +102,7 @@ void StepPlan::UpdateSenders(MicrobatchSet StepProgress::*messages, Owners& send
 }
 
 std::vector<ReplicaLoad> StepPlan::EstimateLoads(const StageView& view) const {
-  const Step oldest_parent = step_ - 1 - context_.GetTraining().update_delay;
+  const Step oldest_parent = step_ - 1 - context_.GetTraining().GetMaxDelay();
 
   std::vector<ReplicaLoad> loads;
   for (const ReplicaView* member : members_) {
@@ -292,7 +292,7 @@ void StepPlan::Update(const StageView& view, const StageShares* shares,
   const bool shares_changed = !is_finished && UpdateShares(shares);
   const bool members_changed = UpdateMembers(view);
   if (!open_time_ && !members_.empty() &&
-      view.newest_state_step >= step_ - 1 - context_.GetTraining().update_delay) {
+      view.newest_state_step >= step_ - 1 - context_.GetTraining().GetMaxDelay()) {
     open_time_ = context_.now;
   }
   const std::vector<ReplicaLoad> loads = EstimateLoads(view);

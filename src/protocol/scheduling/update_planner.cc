@@ -169,7 +169,7 @@ void UpdatePlanner::AddAssignments(const StageView& view, const StepPlan& plan,
   const Step step = plan.step();
   // A delayed update is not on the critical path.
   if (costs_.matrices.empty() || costs_.matrices.size() > UINT16_MAX ||
-      context_.GetTraining().update_delay > 0 || step <= view.agreed_step ||
+      context_.GetTraining().GetMaxDelay() > 0 || step <= view.agreed_step ||
       step > view.newest_state_step + 1) {
     return;
   }

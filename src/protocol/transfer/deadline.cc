@@ -28,7 +28,7 @@ int64_t ComputeDeadline(const RunDefinition& definition, const ObjectKey& key) {
     case ObjectKind::kSum:
     case ObjectKind::kFeedback:
     case ObjectKind::kDirection:
-      return get_deadline(key.step + 1 + training.update_delay, stage, false);
+      return get_deadline(key.step + 1 + training.GetMaxDelay(), stage, false);
     case ObjectKind::kState:
       break;
   }
