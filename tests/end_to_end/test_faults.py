@@ -90,7 +90,8 @@ SCENARIOS = {
 }
 
 
-SETTINGS = {"rvq": RVQ_SETTINGS, "scalar": {}, "update_delay": {"training.update_delay": 1}}
+SETTINGS = {"rvq": RVQ_SETTINGS, "scalar": {}, "update_delay": {"training.update_delay": 1},
+            "partial_delay": {"training.delayed_microbatches": 3}}
 # Codebooks add the most state, so they are the default. All settings take three times as long.
 SELECTED_SETTINGS = list(SETTINGS) if os.environ.get("FARPIPE_TEST_ALL_SETTINGS") else ["rvq"]
 DELAYED_SCENARIOS = ["kill_each_replica_in_turn", "kill_all_again_during_recovery", "wiped_disk"]
@@ -103,7 +104,7 @@ def settings(request):
 
 @pytest.mark.parametrize("name, settings_name", sorted({
     *itertools.product(SCENARIOS, SELECTED_SETTINGS),
-    *itertools.product(DELAYED_SCENARIOS, ["update_delay"]),
+    *itertools.product(DELAYED_SCENARIOS, ["update_delay", "partial_delay"]),
 }))
 def test_scenario(run, name, settings_name):
     workers, faults = SCENARIOS[name]

@@ -387,7 +387,7 @@ bool CreateRandomFork(Cluster& cluster) {
   if (step == 0 || run_count > kMaxForkCount) return false;
   if (random.DrawBool(0.4)) step = random.DrawInteger<int64_t>(1, step);
   const int microbatch_count = cluster.oracle().definition->training.microbatches;
-  const std::vector<std::string> overrides = {
+  std::vector<std::string> overrides = {
       fmt::format("training.steps={}", step + random.DrawInteger(2, 8)),
       // Two forks with one definition would be one run.
       fmt::format("optimizer.learning_rate={}", 0.001 * run_count),
@@ -396,6 +396,11 @@ bool CreateRandomFork(Cluster& cluster) {
            fmt::format("training.update_delay={}", random.DrawInteger(0, 1)),
            fmt::format("training.validate_every={}", random.DrawInteger(0, 2)),
            "optimizer.name=adamw"})};
+  if (cluster.GetRun(0).oracle->definition->HasPartialDelay() &&
+      overrides.back().starts_with("training.update_delay")) {
+    const int count = overrides.back().ends_with('1') ? 0 : random.DrawInteger(0, microbatch_count);
+    overrides.push_back(fmt::format("training.delayed_microbatches={}", count));
+  }
   cluster.CreateFork(run_index, Step(step), overrides);
   return true;
 }

@@ -100,7 +100,7 @@ RunInputs DrawRun(SeededRandom& random, bool may_delay_updates,
       is_wide ? random.DrawInteger(kMaxNarrowMicrobatches + 1, 32)
               : random.DrawInteger(1, random.DrawBool(0.5) ? 4 : kMaxNarrowMicrobatches);
   overrides.insert(
-      overrides.end(),
+      overrides.begin(),
       {fmt::format("training.seed={}", random.DrawInteger(1, 1'000'000)),
        // With the larger vocabulary, a state of the first or last stage takes several frames.
        fmt::format("model.vocab_size={}", random.DrawBool(0.1) ? 1500 : 16),

@@ -28,7 +28,7 @@ constexpr uint64_t kForkSeedInterval = 3;
 constexpr uint64_t kMemorySeedInterval = 7;
 // The seeds after those with forks run a second campaign with drains, unless a worker is faulty.
 constexpr uint64_t kDrainSeedRemainder = 1;
-enum StreamKey : uint64_t { kDefinitionStream, kScenarioStream, kMemoryStream };
+enum StreamKey : uint64_t { kDefinitionStream, kScenarioStream, kMemoryStream, kDelayStream };
 
 thread_local uint64_t current_seed = 0;
 
@@ -184,7 +184,7 @@ void RunSeed(uint64_t seed, const Oracle& oracle, TraceLevel trace_level,
 
 SeedResults RunSeeds(uint64_t first_seed, uint64_t seed_count, int thread_count,
                      TraceLevel trace_level, HardwareFaults hardware_faults, bool divides_updates,
-                     bool segments_updates) {
+                     bool segments_updates, bool delays_partially) {
   for (const int signal_number : {SIGSEGV, SIGABRT, SIGFPE})
     std::signal(signal_number, ReportCrash);
   const uint64_t end_seed = first_seed + seed_count;
@@ -199,6 +199,11 @@ SeedResults RunSeeds(uint64_t first_seed, uint64_t seed_count, int thread_count,
     std::vector<std::string> overrides;
     if (segments_updates) {
       overrides = {fmt::format("optimizer.clip_group_parameters={}", group % 2 == 0 ? 250 : 700)};
+    }
+    if (delays_partially) {
+      const int count = SeededRandom({kDelayStream, group}).DrawElement<int>({1, 2, 3, 5, 12});
+      overrides.insert(overrides.end(), {"training.update_delay=0",
+                                         fmt::format("training.delayed_microbatches={}", count)});
     }
     const Oracle oracle = ComputeOracle(
         loses_sites ? DrawSiteLossRun(random, overrides)

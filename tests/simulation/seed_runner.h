@@ -26,9 +26,11 @@ enum class HardwareFaults : uint8_t {
 // Runs the random scenario of each seed in [first_seed, first_seed + seed_count). A seed's outcome
 // does not depend on `seed_count`, `thread_count` or `trace_level`. With `divides_updates`, the
 // replicas of a site divide every update. With `segments_updates`, each sum has several segments.
+// With `delays_partially`, every run sets training.delayed_microbatches.
 SeedResults RunSeeds(uint64_t first_seed, uint64_t seed_count, int thread_count,
                      TraceLevel trace_level,
                      HardwareFaults hardware_faults = HardwareFaults::kSomeSeeds,
-                     bool divides_updates = false, bool segments_updates = false);
+                     bool divides_updates = false, bool segments_updates = false,
+                     bool delays_partially = false);
 
 }  // namespace farpipe::simulation

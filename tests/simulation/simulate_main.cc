@@ -23,6 +23,7 @@ int RunCommand(int argc, char** argv) {
   HardwareFaults hardware_faults = HardwareFaults::kSomeSeeds;
   bool divides_updates = false;
   bool segments_updates = false;
+  bool delays_partially = false;
   std::vector<int> worker_counts;
   std::vector<int> fixed_batch_worker_counts;
   std::vector<int> copy_counts;
@@ -60,6 +61,9 @@ int RunCommand(int argc, char** argv) {
       ->excludes("--lost-sites");
   app.add_flag("--segmented-updates", segments_updates,
                "Exchange and apply every sum in several segments");
+  app.add_flag("--partial-delay", delays_partially,
+               "Delay the update for only the first microbatches of each step")
+      ->excludes("--divided-updates");
   app.add_flag("--trace", trace_count,
                "Print every event and the final status; twice adds every frame")
       ->excludes(count_option);
@@ -110,7 +114,7 @@ int RunCommand(int argc, char** argv) {
     return 0;
   }
   const auto results = RunSeeds(first_seed, seed_count, thread_count, trace_level, hardware_faults,
-                                divides_updates, segments_updates);
+                                divides_updates, segments_updates, delays_partially);
   for (const auto& [seed, failure] : results.failures) fmt::print("seed {}: {}\n", seed, failure);
   fmt::print("{} of {} seeds failed; {:.0f} simulated seconds, {} commits; events:",
              results.failures.size(), seed_count, ConvertToSeconds(results.simulated_time),

@@ -315,7 +315,7 @@ class SiteLossCampaign {
 void RunSiteLossCampaign(Cluster& cluster) { SiteLossCampaign(cluster).Run(); }
 
 RunInputs DrawSiteLossRun(SeededRandom& random, std::vector<std::string> overrides) {
-  overrides.insert(overrides.end(),
+  overrides.insert(overrides.begin(),
                    {fmt::format("training.seed={}", random.DrawInteger(1, 1'000'000)),
                     fmt::format("training.steps={}", random.DrawInteger(20, 45)),
                     fmt::format("training.microbatches={}", random.DrawInteger(1, 6)),

@@ -6,6 +6,10 @@ int GetMinWindowSize(const ScaleThresholds& thresholds, int stage_count) {
   return std::max(thresholds.min_window_microbatches, 4 * stage_count);
 }
 
+size_t CountPackedWeightCopies(const RunDefinition& definition) {
+  return 1 + definition.training.GetMaxDelay() + (definition.HasPartialDelay() ? 1 : 0);
+}
+
 size_t ComputeMinReplicaBytes(const MemorySizes& sizes, const RunDefinition& definition) {
   const TrainingSettings& training = definition.training;
   // The inputs of the next step arrive early. Validation sends no gradients.
@@ -15,7 +19,8 @@ size_t ComputeMinReplicaBytes(const MemorySizes& sizes, const RunDefinition& def
   // The update frees the sum before it creates the next state.
   const size_t step_bytes =
       std::max(sizes.state_bytes, sizes.sum_bytes) + training.GetMaxDelay() * sizes.sum_bytes;
-  return sizes.state_bytes + step_bytes + (training.GetMaxDelay() + 1) * sizes.packed_weight_bytes +
+  return sizes.state_bytes + step_bytes +
+         CountPackedWeightCopies(definition) * sizes.packed_weight_bytes +
          2 * sizes.GetReductionBytes() + kMinKeptTotalCount * sizes.encoded_sum_bytes +
          sizes.activation_bytes + message_count * sizes.message_bytes;
 }

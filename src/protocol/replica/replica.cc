@@ -275,8 +275,9 @@ std::optional<ComputeJob> Replica::CreateTaskJob(size_t budget_bytes) {
     }
     if (step > admitted_step_) break;
     if (const StatePtr state = states_.FindForTasks(step)) {
-      if (std::optional<ComputeJob> job = work.training.CreateJob(
-              state, free_slot_count, runner_.EstimateCosts(context_.stage))) {
+      if (std::optional<ComputeJob> job =
+              work.training.CreateJob(state, states_.GetComputableEnd(step), free_slot_count,
+                                      runner_.EstimateCosts(context_.stage))) {
         return job;
       }
     }

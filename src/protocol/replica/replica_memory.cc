@@ -58,7 +58,12 @@ size_t Replica::EstimatePendingBytes() const {
     size_bytes += sizes_.state_bytes;
   }
   for (const auto& [step, work] : steps_) {
-    if (step > admitted_step_ || !work.training.LacksSum() || !states_.FindForTasks(step)) continue;
+    if (step > admitted_step_ || states_.GetComputableEnd(step) == Microbatch(0)) continue;
+    // The microbatches that wait for the update will pack its weights too.
+    if (states_.GetComputableEnd(step) < Microbatch(context_.node.GetTraining().microbatches)) {
+      size_bytes += sizes_.packed_weight_bytes;
+    }
+    if (!work.training.LacksSum()) continue;
     size_bytes += sizes_.sum_bytes;
     if (work.training.CountStoredActivations() == 0) size_bytes += sizes_.packed_weight_bytes;
   }
@@ -79,8 +84,9 @@ size_t Replica::ModelUsedBytes() const {
 }
 
 size_t Replica::EstimateStepBytes() const {
-  const size_t task_bytes = (context_.node.GetTraining().GetMaxDelay() + 1) *
-                            (sizes_.sum_bytes + sizes_.packed_weight_bytes);
+  const RunDefinition& definition = *context_.node.options.definition;
+  const size_t task_bytes = (definition.training.GetMaxDelay() + 1) * sizes_.sum_bytes +
+                            CountPackedWeightCopies(definition) * sizes_.packed_weight_bytes;
   return std::max(sizes_.state_bytes, task_bytes) + sizes_.GetReductionBytes();
 }
 

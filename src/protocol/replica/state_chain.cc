@@ -36,6 +36,13 @@ StatePtr StateChain::FindForTasks(Step step) const {
   return parent != nullptr ? parent : Find(step - 1 - context_.node.GetTraining().GetMaxDelay());
 }
 
+Microbatch StateChain::GetComputableEnd(Step step) const {
+  const RunDefinition& definition = *context_.node.options.definition;
+  if (Find(step - 1) != nullptr) return Microbatch(definition.training.microbatches);
+  if (FindForTasks(step) == nullptr) return Microbatch(0);
+  return Microbatch(definition.CountDelayedMicrobatches(context_.stage));
+}
+
 bool StateChain::NeedsLoad(Step step, Step base_step) const {
   if (step > context_.node.GetFinalStep()) return false;  // It belongs to a later run.
   if (states_.contains(step) || !context_.node.options.definition->CanStartFrom(step)) return false;

@@ -38,7 +38,10 @@ class StateChain {
   std::optional<Step> highest_step() const { return highest_step_; }
   // These return null if there is no such state.
   StatePtr Find(Step step) const;
+  // A state that has the codecs of `step`, and the weights of its delayed microbatches.
   StatePtr FindForTasks(Step step) const;
+  // The microbatches of `step` below the result can be computed from FindForTasks(step).
+  Microbatch GetComputableEnd(Step step) const;
 
   bool NeedsLoad(Step step, Step base_step) const;
   // `bytes` is empty for state 0, which is computed.

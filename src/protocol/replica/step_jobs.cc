@@ -29,9 +29,10 @@ ComputeJob StepTasks::CreateForwardJob(const StatePtr& state, const CodecPtr& co
                                        Microbatch microbatch, bool stores) {
   const ObjectKey input_key =
       GetKey(ObjectKind::kActivation, context_.GetInputBoundary(), microbatch);
-  // With update_delay, a task's weights are those of `state` or of its parent.
+  // A delayed task's weights are those of `state` or of its parent.
   const StateInfo& info = GetStateInfo(*state);
-  const bool uses_parent = info.step != step_ - 1 - context_.node.GetTraining().GetMaxDelay();
+  const int delay = context_.node.options.definition->GetWeightDelay(context_.stage, microbatch);
+  const bool uses_parent = info.step != step_ - 1 - delay;
   const Digest state_digest = uses_parent ? info.parent_digest : info.digest;
   const auto run =
       [this, engine = context_.engine, state, state_digest, input_key, microbatch, stores,

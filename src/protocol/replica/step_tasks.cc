@@ -116,6 +116,10 @@ bool StepTasks::HasRunningTask() const {
   });
 }
 
+bool StepTasks::NeedsForward(const WorkItem& item) {
+  return item.work->activations == nullptr || item.goal == Goal::kForward;
+}
+
 bool StepTasks::HasInput(const Work& work) const {
   return context_.IsFirstStage() || !work.input.empty();
 }
@@ -150,7 +154,12 @@ void StepTasks::OnObject(const ReceivedObject& object) {
   if (work == nullptr) return;
   GetMessage(object.key) = object.bytes;
   if (object.key.kind != ObjectKind::kGradient || !work->start_time) return;
-  if (!round_trip_) round_trip_ = context_.node.now - *work->start_time;
+  const Duration round_trip = context_.node.now - *work->start_time;
+  if (!round_trip_) round_trip_ = round_trip;
+  // With a partial delay, the first microbatches also wait for the later stages' updates.
+  if (context_.node.options.definition->HasPartialDelay() && !work->output.empty()) {
+    round_trip_ = std::min(*round_trip_, round_trip);
+  }
   window_size_.OnGradient(*work->start_time, context_.node.now);
 }
 
@@ -172,7 +181,7 @@ void StepTasks::Discard(const ObjectKey& key) {
 // When its forward tasks have run out, a replica takes one gradient per backward task. It does not
 // wait for one if the microbatches in flight cover a round trip through the later stages. Further
 // ones would have to be recomputed when they move.
-bool StepTasks::NeedsMoreInFlight(const TaskCosts& costs) const {
+bool StepTasks::NeedsMoreInFlight(Microbatch computable_end, const TaskCosts& costs) const {
   if (!round_trip_) return false;
   int in_flight_count = 0;
   bool has_waiting_input = false;
@@ -181,7 +190,8 @@ bool StepTasks::NeedsMoreInFlight(const TaskCosts& costs) const {
     const Work& work = *item.work;
     const bool is_started = work.activations != nullptr || work.running_task;
     in_flight_count += is_started && !work.backward_done ? 1 : 0;
-    has_waiting_input = has_waiting_input || (!is_started && HasInput(work));
+    has_waiting_input =
+        has_waiting_input || (!is_started && HasInput(work) && microbatch < computable_end);
   }
   return has_waiting_input && in_flight_count * costs.backward_us < round_trip_->count();
 }
@@ -223,19 +233,20 @@ JobRank StepTasks::GetRank(const WorkItem& item, const RankInputs& inputs) const
                                                                   : JobRank::kBlocked;
 }
 
-std::optional<ComputeJob> StepTasks::CreateJob(const StatePtr& state, int free_slot_count,
-                                               const TaskCosts& costs) {
+std::optional<ComputeJob> StepTasks::CreateJob(const StatePtr& state, Microbatch computable_end,
+                                               int free_slot_count, const TaskCosts& costs) {
   const std::optional<CodecPtr> codec = codecs_.Find(step_);
   if (!codec || is_restart_pending_) return std::nullopt;
   const RankInputs inputs{.has_free_slot = free_slot_count > 0,
                           .is_filling = free_slot_count <= 0 && IsFilling(),
-                          .needs_more_in_flight = NeedsMoreInFlight(costs)};
+                          .needs_more_in_flight = NeedsMoreInFlight(computable_end, costs)};
   // Concurrent tasks never add to the one microbatch by which the budget may be exceeded.
   const bool may_allocate = inputs.has_free_slot || !HasRunningTask();
   Microbatch microbatch;
   JobRank rank = JobRank::kBlocked;
   for (const auto& [candidate, item] : items_) {
     if (item.work->running_task || (item.work->activations == nullptr && !may_allocate)) continue;
+    if (candidate >= computable_end && NeedsForward(item)) continue;
     if (const JobRank candidate_rank = GetRank(item, inputs); candidate_rank < rank) {
       microbatch = candidate;
       rank = candidate_rank;
@@ -250,7 +261,7 @@ ComputeJob StepTasks::CreateTaskJob(Microbatch microbatch, JobRank rank, const S
                                     const CodecPtr& codec) {
   const auto& [route, goal, work] = items_.at(microbatch);
   ComputeJob job;
-  if (work->activations == nullptr || goal == Goal::kForward) {
+  if (NeedsForward(items_.at(microbatch))) {
     job = CreateForwardJob(state, codec, microbatch,
                            goal != Goal::kForward && rank != JobRank::kForwardUnstored);
   } else {

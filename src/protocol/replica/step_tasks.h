@@ -40,8 +40,9 @@ class StepTasks {
 
   // Returns the most urgent task of a microbatch that has none running.
   // `free_slot_count` more activations fit in the memory budget.
-  std::optional<ComputeJob> CreateJob(const StatePtr& state, int free_slot_count,
-                                      const TaskCosts& costs);
+  // `state` has the weights of the microbatches below `computable_end`.
+  std::optional<ComputeJob> CreateJob(const StatePtr& state, Microbatch computable_end,
+                                      int free_slot_count, const TaskCosts& costs);
   // Returns the next task of a stored microbatch that waits for no other stage. Requires that no
   // task is running, as does EvictActivations.
   std::optional<ComputeJob> CreateFinishingJob();
@@ -103,9 +104,11 @@ class StepTasks {
   void AddDemandedItems(const TaskAssignment& assignment, const std::set<ObjectKey>& demand);
   void AddSubtractions(const TaskAssignment& assignment);
   bool HasRunningTask() const;
+  // Whether its next task is the forward task.
+  static bool NeedsForward(const WorkItem& item);
   bool HasInput(const Work& work) const;
   bool HasGradient(const Work& work) const;
-  bool NeedsMoreInFlight(const TaskCosts& costs) const;
+  bool NeedsMoreInFlight(Microbatch computable_end, const TaskCosts& costs) const;
   bool IsFilling() const;
   JobRank GetRank(const WorkItem& item, const RankInputs& inputs) const;
   ComputeJob CreateTaskJob(Microbatch microbatch, JobRank rank, const StatePtr& state,

@@ -101,14 +101,17 @@ void StepPlan::UpdateSenders(MicrobatchSet StepProgress::*messages, Owners& send
   }
 }
 
-std::vector<ReplicaLoad> StepPlan::EstimateLoads(const StageView& view) const {
-  const Step oldest_parent = step_ - 1 - context_.GetTraining().GetMaxDelay();
+Step StepPlan::GetRequiredParent(Stage stage) const {
+  const Microbatch last(context_.GetTraining().microbatches - 1);
+  return step_ - 1 - context_.options.definition->GetWeightDelay(stage, last);
+}
 
+std::vector<ReplicaLoad> StepPlan::EstimateLoads(const StageView& view) const {
   std::vector<ReplicaLoad> loads;
   for (const ReplicaView* member : members_) {
     ReplicaLoad load{member->costs, 0, member->FindProgress(step_)};
     // The longer a replica has been late for the step, the longer it is expected to remain so.
-    if (open_time_ && member->GetUsableStep(view.base_step) < oldest_parent) {
+    if (open_time_ && member->GetUsableStep(view.base_step) < GetRequiredParent(view.stage)) {
       load.delay_us = (context_.now - *open_time_).count();
     }
     if (load.progress != nullptr) {
@@ -291,8 +294,7 @@ void StepPlan::Update(const StageView& view, const StageShares* shares,
       });
   const bool shares_changed = !is_finished && UpdateShares(shares);
   const bool members_changed = UpdateMembers(view);
-  if (!open_time_ && !members_.empty() &&
-      view.newest_state_step >= step_ - 1 - context_.GetTraining().GetMaxDelay()) {
+  if (!open_time_ && !members_.empty() && view.newest_state_step >= GetRequiredParent(view.stage)) {
     open_time_ = context_.now;
   }
   const std::vector<ReplicaLoad> loads = EstimateLoads(view);

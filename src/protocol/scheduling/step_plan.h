@@ -56,6 +56,8 @@ class StepPlan {
   // Returns whether the shares changed.
   bool UpdateShares(const StageShares* shares);
   void UpdateSenders(MicrobatchSet StepProgress::*messages, Owners& senders) const;
+  // The oldest state that can compute every microbatch of the step.
+  Step GetRequiredParent(Stage stage) const;
   std::vector<ReplicaLoad> EstimateLoads(const StageView& view) const;
   MembersBySite GroupMembersBySite() const;
   void AdoptReportedWork(const std::vector<ReplicaLoad>& loads);
@@ -99,7 +101,7 @@ class StepPlan {
   uint64_t version_;
   uint64_t member_version_ = ~version_;
   bool has_started_ = false;
-  std::optional<Time> open_time_;      // When the first replica could start the step.
+  std::optional<Time> open_time_;      // When the first replica had GetRequiredParent.
   std::optional<Time> overload_time_;  // When a member was first overloaded.
   std::optional<Time> tree_deadline_;  // Set while the step is finished.
 };

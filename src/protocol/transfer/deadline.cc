@@ -28,7 +28,8 @@ int64_t ComputeDeadline(const RunDefinition& definition, const ObjectKey& key) {
     case ObjectKind::kSum:
     case ObjectKind::kFeedback:
     case ObjectKind::kDirection:
-      return get_deadline(key.step + 1 + training.GetMaxDelay(), stage, false);
+      // With a partial delay, most microbatches of the next step wait for the update.
+      return get_deadline(key.step + 1 + training.update_delay, stage, false);
     case ObjectKind::kState:
       break;
   }

@@ -26,6 +26,17 @@ TEST(SeedTest, DividedUpdatesAreSafeAndLiveWithAFaultyMachine) {
       testing::IsEmpty());
 }
 
+TEST(SeedTest, PartialDelaysAreSafeAndLive) {
+  for (const HardwareFaults faults :
+       {HardwareFaults::kSomeSeeds, HardwareFaults::kFaultyMachine, HardwareFaults::kLostSites}) {
+    EXPECT_THAT(RunSeeds(0, 24, CountAvailableCpus(), TraceLevel::kNone, faults,
+                         /*divides_updates=*/false, /*segments_updates=*/false,
+                         /*delays_partially=*/true)
+                    .failures,
+                testing::IsEmpty());
+  }
+}
+
 TEST(SeedTest, ASeedRepeatsExactly) {
   const SeedResults first = RunSeeds(100, 12, 1, TraceLevel::kNone);
   const SeedResults second = RunSeeds(100, 12, 2, TraceLevel::kNone);
