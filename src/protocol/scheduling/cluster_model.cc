@@ -57,9 +57,9 @@ int64_t CountParameters(const RunDefinition& definition, Stage stage) {
 }
 
 ClusterModel CreateClusterModel(const RunDefinition& definition, const RuntimeSettings& settings) {
-  ClusterModel cluster{
-      .microbatch_count = definition.training.microbatches,
-      .audits_per_step = settings.audit_every > 0 ? 1.0 / settings.audit_every : 0};
+  ClusterModel cluster{.microbatch_count = definition.training.microbatches,
+                       .audits_per_step = settings.audit_every > 0 ? 1.0 / settings.audit_every : 0,
+                       .has_overlapping_steps = definition.training.GetMaxDelay() > 0};
   for (int stage = 0; stage < definition.GetStageCount(); ++stage) {
     // A stage without layers still looks up its embedding or passes its boundaries.
     const StageShape shape = definition.GetStageShape(Stage(stage));

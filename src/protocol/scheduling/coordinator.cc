@@ -176,7 +176,8 @@ Coordinator::Snapshot Coordinator::TakeSnapshot() const {
     ExchangeSeconds& exchanges = snapshot.exchanges.emplace_back();
     if (times == nullptr) continue;
     for (const SiteExchange& exchange : times->exchanges) {
-      exchanges[{exchange.first_site, exchange.second_site}] = ConvertToSeconds(exchange.delay_us);
+      exchanges[{exchange.first_site, exchange.second_site}] = std::max(
+          ConvertToSeconds(exchange.delay_us) - snapshot.cluster.GetHiddenExchangeSeconds(), 0.0);
     }
     if (stage == 0) snapshot.unstarted_step = times->unstarted_step;
   }

@@ -76,6 +76,7 @@ bool HasConsecutiveSites(const ClusterModel& cluster) {
 }
 
 void ChargeFillAndDrain(ClusterModel& cluster) {
+  if (cluster.has_overlapping_steps) return;
   Pool total;
   for (const Pool& pool : ListStagePools(cluster)) {
     total.work += pool.work;

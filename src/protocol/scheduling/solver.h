@@ -53,6 +53,14 @@ struct ClusterModel {
   std::vector<StageWork> stages;
   std::vector<WorkerModel> workers;                               // Sorted by site.
   std::map<std::pair<std::string, std::string>, Detour> detours;  // By the link's sites, ascending.
+  // Workers compute the next step during the drain, the sums and the update
+  // (journal/overlap-schedule.md).
+  bool has_overlapping_steps = false;
+
+  // An exchange of sums does not lengthen the step unless it takes longer than this.
+  double GetHiddenExchangeSeconds() const {
+    return has_overlapping_steps ? 0.15 * step_seconds : 0;
+  }
 };
 
 // The stages of each worker.

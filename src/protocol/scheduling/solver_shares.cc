@@ -196,7 +196,9 @@ bool IsWorthwhileGain(const ClusterModel& cluster, double seconds, double new_se
 }
 
 MicrobatchCounts ComputeShares(ClusterModel cluster, const Hosting& hosting) {
-  for (StageWork& stage : cluster.stages) stage.update_work *= kExposedUpdatePart;
+  if (!cluster.has_overlapping_steps) {
+    for (StageWork& stage : cluster.stages) stage.update_work *= kExposedUpdatePart;
+  }
   const Hosting active = RemoveStandbyReplicas(cluster, hosting);
   MicrobatchCounts counts(cluster.stages.size(), std::vector<int>(cluster.workers.size()));
   const double seconds =
