@@ -35,3 +35,12 @@ A third CI run failed in `test_a_stale_paused_minority_does_not_fork_alone`, mos
 | `test_advice_names_a_suspect_that_died_before_the_third_result` (in other runs) | H500 | In the product |
 | `test_a_replica_behind_a_slow_link_loses_its_stage` (in other runs) | A510, a limit that assumed one order of the starts, and A511 | In the product and the test. A511 is open: 1 of 80 runs |
 | `test_debian_package_depends_on_the_base_system_only` | That run's copy of the build had no packaging files | None needed |
+
+### Four more
+
+| test | cause | fix |
+| --- | --- | --- |
+| `test_a_run_survives_the_loss_of_all_disks_twice` | It waited for worker a's restore. In the failed run, four others had restored step 160, and a joined them and fetched the state | In the test: it takes the lowest step that any member restored, and checks that no member computed an earlier one. The other tests of a restore have one worker per stage, or accept any |
+| `test_standbys_take_over_and_give_back` | `status` has no `site_losses` while a leader's report is stale, as when that leader answers after the 500 ms of the collection | Omitting a claim without evidence is right, but doing so silently was not: the text now has `Without a site: unknown`, with the stage. The test requires one of the two lines in every reply, and waits for the site's |
+| `test_tarball_prepares_and_trains_from_any_directory` | The loader's log listed the library that injects the delays | In the test: that command runs without `LD_PRELOAD`. No other test lists libraries |
+| `test_step_names_the_abandoned_pin_after_a_later_fork` | Its pin and its second fork raced with the expiry of snapshots in an endless run | In the test: the first two runs are finite, and are forked while paused. It now asserts the condition that the bound of 350 stood for |

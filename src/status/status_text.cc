@@ -151,6 +151,17 @@ std::string FormatStoppedStep(const Json& status) {
   return text;
 }
 
+// Returns why `site_losses` is empty, or an empty string if it is complete.
+std::string DescribeUnknownSiteLosses(const Json& status) {
+  std::vector<int> stages;
+  for (const Json& stage : status.at("stages")) {
+    if (stage.value("is_stale", false)) stages.push_back(stage.at("stage"));
+  }
+  if (stages.empty() || status.value("sites", Json::array()).size() < 2) return "";
+  return fmt::format("unknown, because there is no current report on stage {}",
+                     fmt::join(stages, ", "));
+}
+
 }  // namespace
 
 int64_t GetCommittedStep(const StatusDocument& status) {
@@ -212,6 +223,7 @@ std::string FormatStatus(const StatusDocument& status) {
              ? FormatNumber(loss, "resume_step", "the run would continue from step {:.0f}")
              : "the run would stall, because " + loss.value("obstacle", "")});
   }
+  rows.push_back({"Without a site:", DescribeUnknownSiteLosses(status)});
   for (const Json& fork : status.value("forks", Json::array())) {
     const std::vector<std::string> changes = fork.at("changes");
     rows.push_back({"Fork:", fmt::format("after step {}{}{}", fork.value("step", int64_t{0}),

@@ -56,10 +56,15 @@ class ArchivedCluster(FixedAddressGroup):
         return self.wait_for_status(name, lambda status: status["archive"]["newest_step"] >= step,
                                     f"step {step} is archived")["archive"]
 
-    def wait_for_restore(self, name):
-        """Returns the step that the worker's last start has restored."""
-        return int(wait_until(lambda: re.search(r"Restored step (\d+) ", self.read_log(name)),
-                              f"{name} has restored a step", [self.processes[name]])[1])
+    def wait_for_restore(self):
+        """Returns the step from which the members' last start has resumed.
+
+        A member restores nothing, or a later step, if it joins peers that have advanced already.
+        """
+        return min(wait_until(
+            lambda: [int(step) for name in self.members
+                     for step in re.findall(r"Restored step (\d+) ", self.read_log(name))],
+            "a member has restored a step", self.processes.values()))
 
     def list_computed_steps(self, name):
         return sorted({event["step"] for event in self.run.read_events(name, "update")})

@@ -39,8 +39,9 @@ def test_tarball_prepares_and_trains_from_any_directory(package_directory, tmp_p
     read_output("tar", "-xf", next(package_directory.glob("*.tar.gz")), "--strip-components=1",
                 cwd=prefix)
     farpipe = prefix / "bin/farpipe"
-    loader_log = read_output("env", "LD_DEBUG=libs", farpipe, *PREPARE_ARGUMENTS, cwd=tmp_path,
-                             stderr=subprocess.STDOUT)
+    # A library that `make stress` preloads is no dependency of the package.
+    loader_log = read_output("env", "--unset=LD_PRELOAD", "LD_DEBUG=libs", farpipe,
+                             *PREPARE_ARGUMENTS, cwd=tmp_path, stderr=subprocess.STDOUT)
     libraries = map(pathlib.Path, re.findall("calling init: (.*)", loader_log))
     assert {path.name.split(".")[0] for path in libraries
             if prefix not in path.parents} == BASE_SYSTEM_LIBRARIES

@@ -43,10 +43,11 @@ def test_a_run_survives_the_loss_of_all_disks_twice(run, s3):
     cluster.lose_disks()
 
     cluster.start_members()
-    origin_step = cluster.wait_for_restore("a")
+    origin_step = cluster.wait_for_restore()
     assert origin_step >= archived_step
     cluster.wait_for_archive("a", origin_step + 20)
-    assert cluster.list_computed_steps("a")[0] > origin_step
+    assert min(step for name in THREE_SITES
+               for step in cluster.list_computed_steps(name)) > origin_step
     # The rollback's own steps do not arrive, so only its record says which steps are abandoned.
     s3.select_fault = lambda request: "access_denied" if "/steps/1-" in request.key else None
     changes = {"optimizer.learning_rate": 0.001, "training.steps": origin_step + 30}
@@ -58,7 +59,7 @@ def test_a_run_survives_the_loss_of_all_disks_twice(run, s3):
     s3.select_fault = lambda request: None
 
     cluster.start_members()
-    assert cluster.wait_for_restore("a") == origin_step
+    assert cluster.wait_for_restore() == origin_step
     assert set(cluster.wait_for_exit()) == {0}
     commits = cluster.read_commits("a")
     cluster.check_commits(commits)

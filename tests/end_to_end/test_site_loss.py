@@ -51,7 +51,13 @@ def test_standbys_take_over_and_give_back(run, site, keeps_disks, commit_every):
     status = group.wait_for_status(survivor, is_ready_for_any_loss, "every stage has a standby")
     for stage, names in zip(status["stages"], SITES.values()):
         assert not set(stage["standbys"]) & set(names)
-    assert f"Without {site}:" in check_success(group.query("status", survivor)).stdout
+
+    def prints_site_loss():
+        text = check_success(group.query("status", survivor)).stdout
+        assert (f"Without {site}:" in text) != ("Without a site:" in text), text
+        return f"Without {site}:" in text
+
+    wait_until(prints_site_loss, "every leader's report is current")
 
     [stage] = set(SITES[site].values())
     group.kill(*SITES[site])
