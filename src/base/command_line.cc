@@ -8,6 +8,7 @@
 #include <fstream>
 
 #include "base/error.h"
+#include "base/terminal_text.h"
 
 namespace farpipe {
 
@@ -29,8 +30,13 @@ std::string FormatShellCommand(const std::vector<std::string>& arguments) {
       continue;
     }
     command += '\'';
-    for (const char character : argument) {
-      command += character == '\'' ? R"('\'')" : std::string(1, character);
+    for (std::string_view rest = argument; !rest.empty();) {
+      const size_t control_size = GetControlCharacterSize(rest);
+      for (const char byte : rest.substr(0, control_size)) {
+        command += fmt::format(R"sh('"$(printf '\{:03o}')"')sh", static_cast<unsigned char>(byte));
+      }
+      if (control_size == 0) command += rest[0] == '\'' ? R"('\'')" : rest.substr(0, 1);
+      rest.remove_prefix(control_size == 0 ? 1 : control_size);
     }
     command += '\'';
   }

@@ -9,7 +9,7 @@ namespace farpipe {
 // Returns this process's arguments, starting with the program's name.
 std::vector<std::string> ReadCommandLine();
 
-// Returns one line that a POSIX shell splits into `arguments`.
+// Returns text without control characters that a POSIX shell expands to `arguments`.
 std::string FormatShellCommand(const std::vector<std::string>& arguments);
 
 // Replaces this process by the same build with `arguments`, even if its file has been replaced.

@@ -7,6 +7,7 @@
 #include <csignal>
 
 #include "base/job_thread.h"
+#include "base/terminal_text.h"
 #include "base/text_file.h"
 
 namespace farpipe {
@@ -53,7 +54,7 @@ std::atomic<LogWriters*> log_writers = nullptr;
 
 void WriteLogLine(LogStream stream, std::string line) {
   const int descriptor = stream == LogStream::kStdout ? STDOUT_FILENO : STDERR_FILENO;
-  line += '\n';
+  line = EscapeControlCharacters(line) + '\n';
   if (LogWriters* const writers = log_writers) {
     writers->at(static_cast<size_t>(stream)).WriteLine(descriptor, std::move(line));
   } else {

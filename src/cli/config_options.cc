@@ -43,7 +43,7 @@ bool IsForkSetting(const std::string& name) {
 }
 
 void RefuseForkOptions(const ConfigOptions& options, const ForkTarget& target) {
-  if (!options.fork_step && options.reverted_settings.empty()) return;
+  if (!options.HasForkOptions()) return;
   std::vector<std::string> overrides;
   std::ranges::copy_if(options.overrides, std::back_inserter(overrides), IsForkSetting,
                        GetSettingName);

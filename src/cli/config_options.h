@@ -25,6 +25,7 @@ struct ConfigOptions {
   std::optional<Step> fork_step;
   std::vector<std::string> reverted_settings;
 
+  bool HasForkOptions() const { return fork_step || !reverted_settings.empty(); }
   Config Read() const { return ReadConfig(path, overrides); }
 };
 

@@ -46,7 +46,9 @@ RecordedData FindRecordedData(const ModelOptions& options, const StoredModel& mo
   const RunHistory history =
       options.secret_file.empty() ? ReadLongestHistory(model.record_directories) : RunHistory();
   const std::vector<std::string> definition = ListDefinition(step.definition);
-  Config config{.data = model.ReadRecordedData()};
+  // GCC 12 destroys the omitted `definition` twice if the initializer of `data` throws.
+  Config config;
+  config.data = model.ReadRecordedData();
   if (history.size() < 2) return {{.run_id = step.run_id, .definition = definition}, config.data};
   int index = FindComputingRun(history, GetCurrentRunIndex(history), step.record.step);
   // A pinned step may belong to an abandoned run.

@@ -1,6 +1,7 @@
 #include <CLI/CLI.hpp>
 #include <memory>
 
+#include "base/terminal_text.h"
 #include "cli/commands.h"
 #include "cli/model_options.h"
 #include "data/tokenizer_merge.h"
@@ -25,8 +26,8 @@ void WriteExport(const ExportOptions& options, const StoredModel& model) {
               options.model.ComputeDeniedOutputModes(options.output_directory));
   const bool has_tokenizer = tokenizer && (!tokenizer->content.empty() ||
                                            tokenizer->source_files.contains(kVocabularyFileName));
-  fmt::print("exported step {} to {}{}\n", step.record.step, options.output_directory,
-             has_tokenizer ? "" : ", without a tokenizer: pass --tokenizer to include one");
+  PrintEscaped("exported step {} to {}{}\n", step.record.step, options.output_directory,
+               has_tokenizer ? "" : ", without a tokenizer: pass --tokenizer to include one");
 }
 
 // A running job may delete its newest commit before the last stage is read.

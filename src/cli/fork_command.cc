@@ -5,6 +5,8 @@
 #include <memory>
 #include <thread>
 
+#include "base/log_output.h"
+#include "base/terminal_text.h"
 #include "cli/commands.h"
 #include "cli/config_options.h"
 #include "cli/target_options.h"
@@ -49,6 +51,8 @@ ForkRequest CreateRequest(const ForkOptions& options) {
   };
   add_option("--secret-file", options.target.secret_file);
   add_option("--run", request.run);
+  if (request.is_forced) request.target.emplace_back("--force");
+  if (request.is_dry_run) request.target.emplace_back("--dry-run");
   if (request.takes_parent_data) request.target.emplace_back(kParentDataOption);
   if (IsDirectoryTarget(options.target.target)) request.record_directory = options.target.target;
   return request;
@@ -118,26 +122,26 @@ ForkResult ForkRun(const ForkOptions& options, const ForkRequest& request) {
 }
 
 void PrintResult(const ForkResult& result, const ForkRequest& request) {
-  for (const std::string& note : result.notes) fmt::print(stderr, "farpipe: note: {}\n", note);
+  for (const std::string& note : result.notes) LogToStderr("farpipe: note: {}", note);
   for (const std::string& warning : result.warnings) {
-    fmt::print(stderr, "farpipe: warning: {}\n", warning);
+    LogToStderr("farpipe: warning: {}", warning);
   }
-  fmt::print("{}\n", DescribeFork(result.history));
-  fmt::print("{}", result.data_description);
-  fmt::print("{}{}", result.expiring.text, result.unlisted_steps);
+  PrintEscaped("{}\n", DescribeFork(result.history));
+  PrintEscaped("{}", result.data_description);
+  PrintEscaped("{}{}", result.expiring.text, result.unlisted_steps);
   if (result.is_repeated) {
-    fmt::print("It is the current run already, so no fork was made.\n");
+    PrintEscaped("It is the current run already, so no fork was made.\n");
   } else if (result.worker_count > 0) {
-    fmt::print("{} workers {}\n", result.worker_count,
-               request.is_dry_run ? "can run it. Nothing was changed." : "have switched to it.");
+    PrintEscaped("{} workers {}\n", result.worker_count,
+                 request.is_dry_run ? "can run it. Nothing was changed." : "have switched to it.");
   } else {
-    fmt::print("{}\n", request.is_dry_run
-                           ? "Nothing was changed."
-                           : "The next `train` or `launch` in its directory continues it.");
+    PrintEscaped("{}\n", request.is_dry_run
+                             ? "Nothing was changed."
+                             : "The next `train` or `launch` in its directory continues it.");
   }
   if (result.absent_workers.empty()) return;
-  fmt::print("These did not answer, and follow unchecked when they reach the others: {}.\n",
-             fmt::join(result.absent_workers, ", "));
+  PrintEscaped("These did not answer, and follow unchecked when they reach the others: {}.\n",
+               fmt::join(result.absent_workers, ", "));
 }
 
 }  // namespace

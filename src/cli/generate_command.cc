@@ -1,6 +1,7 @@
 #include <CLI/CLI.hpp>
 #include <memory>
 
+#include "base/log_output.h"
 #include "cli/commands.h"
 #include "cli/config_options.h"
 #include "cli/model_options.h"
@@ -41,7 +42,7 @@ void RunGenerate(const GenerateOptions& options, const StoredModel& stored) {
                    });
   fmt::print("\n");
   std::fflush(stdout);
-  if (!warning.empty()) fmt::print(stderr, "farpipe: warning: {}\n", warning);
+  if (!warning.empty()) LogToStderr("farpipe: warning: {}", warning);
 }
 
 }  // namespace

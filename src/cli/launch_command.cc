@@ -14,7 +14,8 @@ void AddLaunchCommand(CLI::App& app) {
       "launch",
       "Runs one worker process per [cluster] entry on this machine, behind emulated links");
   command.footer(
-      "Running the same command again resumes the run. See docs/launch.md.\n\n"
+      "Running the same command again resumes the run. The exit status is 5 if the run is finished "
+      "but not fully mirrored. See docs/launch.md.\n\n"
       "Example:\n  farpipe launch configs/fenmark.toml --output runs/fenmark --set "
       "training.steps=20");
   const auto config_options = std::make_shared<ConfigOptions>();
@@ -46,7 +47,7 @@ void AddLaunchCommand(CLI::App& app) {
     options->is_dry_run = config_options->is_dry_run;
     options->thread_multiplier = config_options->thread_count;
     options->program_path = std::filesystem::read_symlink("/proc/self/exe");
-    if (const int signal_number = LaunchRun(*options)) throw CLI::RuntimeError(128 + signal_number);
+    if (const int exit_code = LaunchRun(*options)) throw CLI::RuntimeError(exit_code);
   });
 }
 

@@ -9,11 +9,14 @@
 #include <climits>
 #include <cstring>
 #include <exception>
+#include <iostream>
 #include <locale>
 #include <set>
+#include <sstream>
 
 #include "base/error.h"
 #include "base/log_output.h"
+#include "base/terminal_text.h"
 #include "base/url_check.h"
 #include "cli/commands.h"
 #include "cli/version.h"
@@ -70,7 +73,10 @@ int RunCommand(CLI::App& app, int argc, char** argv) {
   } catch (const CLI::RuntimeError& status) {  // A command's own exit status.
     return status.get_exit_code();
   } catch (const CLI::ParseError& error) {
-    return app.exit(error) == 0 ? 0 : 1;
+    std::ostringstream message;
+    const int exit_code = app.exit(error, std::cout, message);
+    std::cerr << farpipe::EscapeControlCharacters(message.str());
+    return exit_code == 0 ? 0 : 1;
   }
   if (!app.get_subcommands().empty()) return 0;
   fmt::print(stderr, "{}", app.help());

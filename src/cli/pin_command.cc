@@ -3,6 +3,8 @@
 #include <CLI/CLI.hpp>
 #include <memory>
 
+#include "base/log_output.h"
+#include "base/terminal_text.h"
 #include "cli/commands.h"
 #include "client/pin_request.h"
 
@@ -39,9 +41,9 @@ void AddPinCommand(CLI::App& app) {
     for (const int64_t step : *steps) request->steps.emplace(step);
     const PinResult result = ExecutePinRequest(*request);
     for (const std::string& warning : result.warnings) {
-      fmt::print(stderr, "farpipe: warning: {}\n", warning);
+      LogToStderr("farpipe: warning: {}", warning);
     }
-    fmt::print("{}", result.listing);
+    PrintEscaped("{}", result.listing);
   });
 }
 

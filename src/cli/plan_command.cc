@@ -4,6 +4,7 @@
 #include <nlohmann/json.hpp>
 #include <utility>
 
+#include "base/log_output.h"
 #include "base/memory_size.h"
 #include "base/text_file.h"
 #include "cli/commands.h"
@@ -11,6 +12,7 @@
 #include "config/loss_estimate.h"
 #include "config/path_encoding.h"
 #include "model/fingerprint.h"
+#include "planner/link_completion.h"
 #include "planner/placement_search.h"
 #include "planner/plan_report.h"
 #include "stage/load_config.h"
@@ -141,6 +143,9 @@ void RunPlan(const PlanOptions& options) {
   const Config given = options.config.Read();
   Config config = CompleteConfigWithOptionalData(given);
   if (options.predicts_only) ValidateCluster(config);
+  for (const std::string& note : AddUnlistedLinks(config.cluster)) {
+    LogToStderr("farpipe: note: {}", note);
+  }
   if (!options.output_path.empty()) CheckPathEncoding(config.data);
   SelectVerifiedIsa();
   Hardware hardware = options.hardware;

@@ -5,6 +5,8 @@
 #include <memory>
 
 #include "base/error.h"
+#include "base/log_output.h"
+#include "base/terminal_text.h"
 #include "cli/commands.h"
 #include "cli/config_options.h"
 #include "data/prepare.h"
@@ -27,43 +29,44 @@ void RunPrepare(const PrepareArguments& arguments) {
   if (arguments.skips_bad_lines) {
     options.reading.report_bad_line = [&](const std::string& message) {
       if (++bad_line_count <= kMaxPrintedBadLines)
-        fmt::print(stderr, "skipped {}\n", message.substr(0, message.rfind("; ")));
+        LogToStderr("skipped {}", message.substr(0, message.rfind("; ")));
     };
   }
   const PrepareResult result = PrepareCorpus(options, ProgressPrinter(true));
-  fmt::print("{}: {} training and {} validation tokens from {} bytes of text; vocabulary size {}\n",
-             options.output_directory.string(), result.train_token_count,
-             result.validation_token_count, result.text_bytes, result.tokenizer.vocab_size);
+  PrintEscaped(
+      "{}: {} training and {} validation tokens from {} bytes of text; vocabulary size {}\n",
+      options.output_directory.string(), result.train_token_count, result.validation_token_count,
+      result.text_bytes, result.tokenizer.vocab_size);
   const int32_t end_id = result.tokenizer.end_of_document_id;
-  fmt::print("documents: {}; end-of-document token: {}\n", result.document_count,
-             end_id >= 0 ? std::to_string(end_id) : "none");
+  PrintEscaped("documents: {}; end-of-document token: {}\n", result.document_count,
+               end_id >= 0 ? std::to_string(end_id) : "none");
   if (result.start_of_document_id >= 0) {
-    fmt::print("start-of-document token: {}\n", result.start_of_document_id);
+    PrintEscaped("start-of-document token: {}\n", result.start_of_document_id);
   }
   if (result.separator_id >= 0) {
-    fmt::print("the end token occurs inside documents too, so token {} separates them\n",
-               result.separator_id);
+    PrintEscaped("the end token occurs inside documents too, so token {} separates them\n",
+                 result.separator_id);
   }
   if (result.answer_token_count > 0) {
-    fmt::print("answers: {} tokens; training.assistant_only_loss = true trains on those alone\n",
-               result.answer_token_count);
+    PrintEscaped("answers: {} tokens; training.assistant_only_loss = true trains on those alone\n",
+                 result.answer_token_count);
   }
   if (!result.skipped_paths.empty()) {
-    fmt::print("repeated, hidden, special or metadata files skipped: {}, such as {}\n",
-               result.skipped_paths.size(), result.skipped_paths.front());
+    PrintEscaped("repeated, hidden, special or metadata files skipped: {}, such as {}\n",
+                 result.skipped_paths.size(), result.skipped_paths.front());
   }
-  if (result.empty_file_count > 0) fmt::print("empty text files: {}\n", result.empty_file_count);
+  if (result.empty_file_count > 0) PrintEscaped("empty text files: {}\n", result.empty_file_count);
   if (!result.unparsed_token.empty()) {
-    fmt::print(
+    PrintEscaped(
         "the input spells out {}, which stays text; rendered chats need --parse-special-tokens\n",
         result.unparsed_token);
   }
   if (!result.is_world_readable_input) {
-    fmt::print("other users cannot read an input, so they cannot read the output either\n");
+    PrintEscaped("other users cannot read an input, so they cannot read the output either\n");
   }
-  if (arguments.skips_bad_lines) fmt::print("bad lines skipped: {}\n", bad_line_count);
+  if (arguments.skips_bad_lines) PrintEscaped("bad lines skipped: {}\n", bad_line_count);
   if (result.has_cut_document) {
-    fmt::print("one document is most of the input, so its end is validation text\n");
+    PrintEscaped("one document is most of the input, so its end is validation text\n");
   }
 }
 

@@ -5,6 +5,7 @@
 #include <CLI/CLI.hpp>
 #include <memory>
 
+#include "base/terminal_text.h"
 #include "cli/commands.h"
 #include "cli/target_options.h"
 #include "client/forget_request.h"
@@ -23,7 +24,8 @@ void AddStatusCommand(CLI::App& app) {
   command.add_flag("--json", *prints_json, "Prints one JSON object");
   command.callback([options, prints_json] {
     const StatusDocument status = RunLocator(options->target, options->secret_file).GetStatus();
-    fmt::print("{}", *prints_json ? FormatStatusJson(status) : FormatStatus(status));
+    if (*prints_json) return fmt::print("{}", FormatStatusJson(status));
+    PrintEscaped("{}", FormatStatus(status));
   });
 }
 
@@ -39,7 +41,7 @@ void AddStopCommand(CLI::App& app) {
   AddTargetOptions(command, *options);
   command.callback([options] {
     const StatusDocument status = RunLocator(options->target, options->secret_file).StopRun();
-    fmt::print("{}", FormatStopResult(status));
+    PrintEscaped("{}", FormatStopResult(status));
   });
 }
 
@@ -60,7 +62,7 @@ void AddForgetCommand(CLI::App& app) {
       throw Error("some workers still list {}, so repeat this command: {}", fmt::join(*names, ", "),
                   fmt::join(errors, "; "));
     }
-    fmt::print("Forgot worker {}.\n", fmt::join(*names, ", "));
+    PrintEscaped("Forgot worker {}.\n", fmt::join(*names, ", "));
   });
 }
 

@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "audit/verifier.h"
+#include "base/terminal_text.h"
 #include "cli/commands.h"
 #include "kernels/thread_pool.h"
 
@@ -17,9 +18,9 @@ struct VerifyOptions {
 };
 
 void PrintMessages(std::string_view label, const MessageList& list) {
-  for (const std::string& message : list.messages) fmt::print("{}: {}\n", label, message);
+  for (const std::string& message : list.messages) PrintEscaped("{}: {}\n", label, message);
   if (list.count > list.messages.size()) {
-    fmt::print("{}: and {} more\n", label, list.count - list.messages.size());
+    PrintEscaped("{}: and {} more\n", label, list.count - list.messages.size());
   }
 }
 
@@ -28,29 +29,30 @@ void RunVerify(const VerifyOptions& options) {
   const VerificationReport report =
       VerifyRun(GetPosixFileSystem(), options.directories, options.has_all_workers, pool);
   const AuditCoverage& coverage = report.coverage;
-  fmt::print("run {}: {} state directories, {} committed steps, {} checkpoints, {} events\n",
-             report.run_id.ToHex(), report.worker_count, report.last_step, report.checkpoint_count,
-             report.event_count);
+  PrintEscaped("run {}: {} state directories, {} committed steps, {} checkpoints, {} events\n",
+               report.run_id.ToHex(), report.worker_count, report.last_step,
+               report.checkpoint_count, report.event_count);
   if (report.run_index > 0) {
-    fmt::print("earlier runs were checked too, but these lines count only the events of run {}:\n",
-               report.run_index);
+    PrintEscaped(
+        "earlier runs were checked too, but these lines count only the events of run {}:\n",
+        report.run_index);
   }
-  fmt::print("promise 1: a save event or a checkpoint exists for {} of {} committed states\n",
-             coverage.saved_state_count, report.committed_state_count);
-  fmt::print("promise 2: an encode event exists for {} of {} decoded messages; {} refusals\n",
-             coverage.matched_message_count,
-             coverage.matched_message_count + coverage.unmatched_message_count,
-             coverage.refusal_count);
-  fmt::print("promise 3: the list of microbatches exists for {} of {} committed states\n",
-             coverage.updated_state_count, report.committed_state_count);
-  fmt::print("promise 4: the longest time between two commits of a running worker is {:.1f} s\n",
-             report.max_commit_gap_seconds);
+  PrintEscaped("promise 1: a save event or a checkpoint exists for {} of {} committed states\n",
+               coverage.saved_state_count, report.committed_state_count);
+  PrintEscaped("promise 2: an encode event exists for {} of {} decoded messages; {} refusals\n",
+               coverage.matched_message_count,
+               coverage.matched_message_count + coverage.unmatched_message_count,
+               coverage.refusal_count);
+  PrintEscaped("promise 3: the list of microbatches exists for {} of {} committed states\n",
+               coverage.updated_state_count, report.committed_state_count);
+  PrintEscaped("promise 4: the longest time between two commits of a running worker is {:.1f} s\n",
+               report.max_commit_gap_seconds);
   PrintMessages("note", report.findings.notes);
   PrintMessages("violation", report.findings.violations);
   if (report.findings.violations.count > 0) {
     throw Error("verification failed; violations: {}", report.findings.violations.count);
   }
-  fmt::print("no violation found\n");
+  PrintEscaped("no violation found\n");
 }
 
 }  // namespace

@@ -5,6 +5,7 @@
 #include "cli/config_options.h"
 #include "cli/version.h"
 #include "store/process_locks.h"
+#include "worker/refusal_target.h"
 #include "worker/run_switch.h"
 #include "worker/worker.h"
 
@@ -94,7 +95,9 @@ void AddWorkerCommand(CLI::App& app) {
       options->listen_descriptor = restart->listen_descriptor;
       options->appends_trace = true;
     }
-    RefuseForkOptions(*config_options, GetForkTarget(*options));
+    if (config_options->HasForkOptions()) {
+      RefuseForkOptions(*config_options, GetForkTargetWithPeers(*options));
+    }
     options->version = GetVersion();
     options->thread_count = config_options->thread_count;
     std::erase(options->join_addresses, "");

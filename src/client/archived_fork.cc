@@ -3,6 +3,8 @@
 #include <thread>
 
 #include "archive/run_record_writer.h"
+#include "base/log_output.h"
+#include "base/terminal_text.h"
 #include "client/run_locator.h"
 #include "config/config.h"
 #include "store/process_locks.h"
@@ -70,12 +72,12 @@ void ReportArchivedFork(const std::string& target, const std::filesystem::path& 
   if (is_directory && upload.location.empty()) upload = UploadRecord(target, history);
   if (upload.location.empty()) return;
   if (upload.error.empty()) {
-    return fmt::print("Its record has arrived in the archive {}.\n", upload.location);
+    return PrintEscaped("Its record has arrived in the archive {}.\n", upload.location);
   }
-  fmt::print(stderr,
-             "farpipe: warning: the fork's record has not arrived in the archive {}: {}. The run "
-             "keeps trying. Until then, a restore from the archive would undo the fork\n",
-             upload.location, upload.error);
+  LogToStderr(
+      "farpipe: warning: the fork's record has not arrived in the archive {}: {}. The run "
+      "keeps trying. Until then, a restore from the archive would undo the fork",
+      upload.location, upload.error);
 }
 
 }  // namespace farpipe

@@ -5,6 +5,7 @@
 #include <nlohmann/json.hpp>
 #include <vector>
 
+#include "base/command_line.h"
 #include "base/error.h"
 #include "data/document_tokens.h"
 #include "data/tokenizer_merge.h"
@@ -252,8 +253,8 @@ void CheckRunKeepsAddedTokens(const TokenizerFile& data, TokenizerFile run) {
     if (!vocabulary.IsAdded(id)) continue;
     throw Error(
         "{} adds \"{}\" as token {}, which the run's tokenizer lacks; prepare the data with "
-        "--tokenizer {}, or start a new run in another directory",
-        data.name, vocabulary.GetText(id), id, run.name);
+        "{}, or start a new run in another directory",
+        data.name, vocabulary.GetText(id), id, FormatShellCommand({"--tokenizer", run.name}));
   }
 }
 

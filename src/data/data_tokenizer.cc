@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <set>
 
+#include "base/command_line.h"
 #include "data/added_tokens.h"
 #include "data/corpus_directory.h"
 #include "data/document_tokens.h"
@@ -105,8 +106,8 @@ void CheckCorpusIsCurrent(const std::string& name, Digest digest, Digest other_d
     throw Error(
         "{0} and {1} belong to different tokenizers: only the second has the added tokens of its "
         "settings, which `prepare` ignored up to release 0.3.0; prepare the corpus of {0} again, "
-        "with --tokenizer {1}",
-        name, file.name);
+        "with {2}",
+        name, file.name, FormatShellCommand({"--tokenizer", file.name}));
   }
 }
 

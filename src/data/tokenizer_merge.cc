@@ -5,6 +5,7 @@
 #include <nlohmann/json.hpp>
 #include <utility>
 
+#include "base/command_line.h"
 #include "base/error.h"
 #include "data/added_tokens.h"
 #include "data/document_tokens.h"
@@ -109,8 +110,8 @@ void CheckVocabulariesAgree(const TokenizerFile& data, const TokenizerFile& chec
   const auto refuse_token = [&](const Vocabulary& owner, int32_t id) {
     throw Error(
         "data.train belongs to the tokenizer {}, but data.initial_weights to one with another "
-        "vocabulary: only one has \"{}\" as token {}; prepare the data with --tokenizer {}",
-        data.name, owner.GetText(id), id, checkpoint.name);
+        "vocabulary: only one has \"{}\" as token {}; prepare the data with {}",
+        data.name, owner.GetText(id), id, FormatShellCommand({"--tokenizer", checkpoint.name}));
   };
   // Instruction tuning adds and renames special tokens, which plain text never contains.
   const auto is_unused = [&](const Vocabulary& owner, const Vocabulary& other, int32_t id) {

@@ -65,7 +65,7 @@ std::string FormatForkCommand(const ForkTarget& target, std::optional<Step> step
 }
 
 std::string DescribeRefusal(const CommandCheck& check, const RunHistory& history,
-                            const ForkTarget& target) {
+                            const std::string& directory, const ForkTarget& target) {
   std::vector<std::string> differences;
   std::vector<std::string> overrides = check.unknown_settings;
   if (!overrides.empty()) {
@@ -84,7 +84,7 @@ std::string DescribeRefusal(const CommandCheck& check, const RunHistory& history
   return fmt::format(
       "{} belongs to another run: {}. Restore that run's inputs to resume it, or choose another "
       "directory. To continue it with the new inputs, run this first:\n  {}",
-      target.front(), fmt::join(differences, ", and "),
+      directory, fmt::join(differences, ", and "),
       FormatForkCommand(target, std::nullopt, overrides));
 }
 

@@ -41,7 +41,7 @@ std::string FormatForkCommand(const ForkTarget& target, std::optional<Step> step
 
 // Returns the error for a `check` that is not accepted. Its last line is the command of the fork.
 std::string DescribeRefusal(const CommandCheck& check, const RunHistory& history,
-                            const ForkTarget& target);
+                            const std::string& directory, const ForkTarget& target);
 
 // Returns why an unfinished run with RunDefinition::HasRetiredInt8 does not continue. The last line
 // is the command of the fork, which also has `overrides`.

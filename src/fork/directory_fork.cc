@@ -54,7 +54,8 @@ PinInventory ReadOutputInventory(const fs::path& output_directory) {
 
 void CheckForkData(const RunHistory& history, const fs::path& directory) {
   const RunRecord& fork = history.back();
-  Config config{.data = ReadOverrides(fork.data_overrides).data};
+  Config config;
+  config.data = ReadOverrides(fork.data_overrides).data;
   if (config.data.train.empty()) {
     config.data = FindRunData(history, fork.parent_index, directory, {}).table;
   }

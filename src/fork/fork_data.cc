@@ -249,9 +249,10 @@ class DataSelector {
   // A rollback needs a value for each setting that the abandoned forks have changed.
   void ListRevertedSettings() {
     if (HasSameData(base_, current_)) return;
-    const auto base_lines = ListDataSettings({.data = GetRunTable(changes_.base_index)});
-    const auto current_lines =
-        ListDataSettings({.data = GetRunTable(GetCurrentRunIndex(history_))});
+    const DataConfig base_table = GetRunTable(changes_.base_index);
+    const DataConfig current_table = GetRunTable(GetCurrentRunIndex(history_));
+    const auto base_lines = ListDataSettings({.data = base_table});
+    const auto current_lines = ListDataSettings({.data = current_table});
     for (size_t index = 0; index < base_lines.size(); ++index) {
       const std::string name = GetSettingName(base_lines[index]);
       if (base_lines[index] != current_lines[index] && !IsOverridden(name) &&
@@ -290,17 +291,23 @@ class DataSelector {
     return data;
   }
 
-  // Whether the base run or the current run has a file that `data` lacks.
-  bool OmitsRecordedFile(const DataIdentity& data) {
-    const auto is_incomplete = [&](const SourceFiles& source) {
+  static bool OmitsFile(const DataIdentity& data, const TokenFileList& list) {
+    return std::ranges::any_of(list.sources, [&](const SourceFiles& source) {
       return CountSharedFiles(source, data.file_list.sources) < source.files.size();
-    };
-    return std::ranges::any_of(data.base_file_list.sources, is_incomplete) ||
-           std::ranges::any_of(FindFileList(current_).sources, is_incomplete);
+    });
   }
 
-  // This machine may lack a cluster's files, or have only some of them. The workers then match the
-  // patterns too, and all machines that can open the data must agree.
+  // Whether `data` adds files to those of the base run and the current run, or only reweights them.
+  bool ExtendsRecordedData(const DataIdentity& data) {
+    const bool has_no_effect =
+        HasData(base_, data.digest) && (IsOverridden(kTrainName) || IsOverridden(kValidationName));
+    return !has_no_effect && !OmitsFile(data, data.base_file_list) &&
+           !OmitsFile(data, FindFileList(current_));
+  }
+
+  // This machine may lack a cluster's files, or have only some of them. So the workers match the
+  // patterns too, and all machines that can open the data must agree. The exception is a worker
+  // that only lacks some of the files which this machine adds: the fork's check names it.
   DataIdentity IdentifyForkData() {
     std::optional<DataIdentity> data;
     std::string machine = "this machine";
@@ -308,13 +315,12 @@ class DataSelector {
     GetRecord().tables = {file_data_, FindTable(changes_.base_index)};
     try {
       data = OpenForkFiles(changes_.config, history_, changes_.base_index, kept_, GetRecord());
-      const bool has_no_effect = HasData(base_, data->digest) &&
-                                 (IsOverridden(kTrainName) || IsOverridden(kValidationName));
-      if (!request_.query_workers || !(has_no_effect || OmitsRecordedFile(*data))) return *data;
+      if (!request_.query_workers) return *data;
     } catch (const Error& error) {
       if (!request_.query_workers) throw;
       errors.emplace_back(error.what());
     }
+    const bool is_extension = data && ExtendsRecordedData(*data);
     ForkDataQuery query{changes_.base_index, base_.run_id, ListDataSettings(changes_.config),
                         kept_};
     std::ranges::copy(ListGivenSettings(changes_.config), std::back_inserter(query.fork_settings));
@@ -326,7 +332,8 @@ class DataSelector {
       } else if (!data) {
         data = std::move(reply.identity);
         machine = "worker " + name;
-      } else if (reply.identity->digest != data->digest) {
+      } else if (reply.identity->digest != data->digest &&
+                 (!is_extension || OmitsFile(*data, reply.identity->file_list))) {
         const DataConfig& table = changes_.config.data;
         throw Error(
             "the fork's patterns match other tokens on {0} than on worker {1}, so the run is "

@@ -1,30 +1,62 @@
 #include "fork/recovery_advice.h"
 
 #include <algorithm>
-#include <limits>
 
 #include "fork/fork_changes.h"
+#include "fork/recovery_step.h"
 #include "fork/retained_commits.h"
+#include "store/retention_policy.h"
 #include "store/state_directories.h"
 
 namespace farpipe {
 namespace {
 
-// Returns the argument of FindRecoveryCommit. A loss that no log in `directory` has is infinite.
-std::map<Step, double> ReadInitialLosses(const std::filesystem::path& directory,
-                                         const RunHistory& history) {
+LossHistory ReadLosses(const std::filesystem::path& directory, const RunHistory& history,
+                       const RetainedCommits& commits) {
   FileSystem& file_system = GetPosixFileSystem();
-  std::map<Step, double> losses;
-  for (const Step step : ListDataChanges(history)) {
-    losses[step] = std::numeric_limits<double>::infinity();
-    for (const std::filesystem::path& path : ListStateDirectories(file_system, directory)) {
-      for (const CommitRecord& record :
-           StoreReader(file_system, path, history).ReadCommits(step + 1, 1)) {
-        losses[step] = record.loss;
-      }
+  LossHistory losses{.data_changes = ListDataChanges(history)};
+  for (const std::filesystem::path& path : ListStateDirectories(file_system, directory)) {
+    if (std::cmp_equal(losses.losses.size(), commits.last_step().value())) break;
+    for (const CommitRecord& record :
+         StoreReader(file_system, path).ReadIntactCommits(Step(1), commits.last_step())) {
+      losses.losses[record.step] = record.loss;
     }
   }
+  for (const auto& [step, commit] : commits.commits()) losses.losses[step] = commit.record.loss;
   return losses;
+}
+
+// A worker that joined late may hold no early step, but its peers retain these.
+std::set<Step> ListClusterSnapshots(const Config& config, const LossHistory& losses) {
+  const RetentionPolicy policy =
+      CreateRetentionPolicy(config.runtime, config.definition, config.history);
+  std::set<Step> steps;
+  for (const auto& [step, loss] : losses.losses) {
+    if (policy.IsRetainedSnapshot(step, losses.losses.rbegin()->first)) steps.insert(step);
+  }
+  return steps;
+}
+
+// Returns the first retained step if none is known to precede the divergence. Requires one.
+Step SelectRecoveryStep(const Config& config, const RetainedCommits& commits,
+                        const LossHistory& losses, bool has_all_stages) {
+  std::set<Step> candidates;
+  for (const auto& [step, commit] : commits.commits()) candidates.insert(step);
+  if (!has_all_stages && !FindRecoveryStep(losses, candidates)) {
+    candidates.merge(ListClusterSnapshots(config, losses));
+  }
+  return FindRecoveryStep(losses, candidates).value_or(*candidates.begin());
+}
+
+// A fork that has been made before would need --force, which also overrides the check for absent
+// workers.
+double SelectLearningRate(double rate, Step step, const RunHistory& history) {
+  const auto has_rate = [&](const RunRecord& run) {
+    return run.fork_step == step && ParseDefinition(run.definition).optimizer.learning_rate == rate;
+  };
+  rate /= 2;
+  while (rate > 0 && std::ranges::any_of(history, has_rate)) rate /= 2;
+  return rate;
 }
 
 }  // namespace
@@ -35,19 +67,18 @@ std::string AddRecoveryAdvice(const std::string& failure, const Config& config,
                               const std::filesystem::path& directory, bool has_all_stages,
                               const ForkTarget& target) try {
   const RetainedCommits commits(ReadInventories(directory), has_all_stages);
-  const RunCommit* commit =
-      commits.FindRecoveryCommit(ReadInitialLosses(directory, config.history));
-  if (commit == nullptr) {
+  if (commits.commits().empty()) {
     return failure +
            ". The run diverged before its first commit: start another with a lower "
            "optimizer.learning_rate";
   }
-  const Step step = commit->record.step;
+  const LossHistory losses = ReadLosses(directory, config.history, commits);
+  const Step step = SelectRecoveryStep(config, commits, losses, has_all_stages);
   OptimizerSettings optimizer = config.definition.optimizer;
   std::vector<std::string> overrides;
   ForkTarget arguments = target.empty() ? ForkTarget{directory} : target;
   if (const RunHistory& history = config.history; !history.empty()) {
-    const int parent_index = FindComputingRun(history, commit->run_index, step);
+    const int parent_index = FindComputingRun(history, commits.GetNewestCommit().run_index, step);
     const RunRecord& parent = history.at(parent_index);
     for (const std::string& line : ListDifferentSettings(parent, history.back())) {
       const std::string name = GetSettingName(line);
@@ -60,11 +91,18 @@ std::string AddRecoveryAdvice(const std::string& failure, const Config& config,
       optimizer = earlier;
     }
   }
-  overrides.push_back(fmt::format("optimizer.learning_rate={}", optimizer.learning_rate / 2));
+  overrides.push_back(
+      fmt::format("optimizer.learning_rate={}",
+                  SelectLearningRate(optimizer.learning_rate, step, config.history)));
   return fmt::format(
-      "{}\nThe run diverged. To continue from step {} with its settings and a lower learning rate, "
+      "{}\nThe run diverged.{} To continue from step {} with its settings and a lower learning "
+      "rate, "
       "which abandons {} of the {} committed steps, {}run this:\n  {}",
-      failure, step, commits.last_step() - step, commits.last_step(),
+      failure,
+      HasRisenLoss(losses, step)
+          ? " Its loss had risen before the first retained step, so a new run may be better."
+          : "",
+      step, commits.last_step() - step, commits.last_step(),
       has_all_stages ? "before the next start " : "start all workers with --paused, and ",
       FormatForkCommand(arguments, step, overrides));
 } catch (const Error& error) {

@@ -1,8 +1,6 @@
 #include "fork/retained_commits.h"
 
 #include <algorithm>
-#include <cmath>
-#include <limits>
 #include <set>
 
 #include "store/state_directories.h"
@@ -46,33 +44,6 @@ RetainedCommits::RetainedCommits(std::vector<CheckpointInventory> inventories,
 const RunCommit& RetainedCommits::GetNewestCommit() const {
   if (commits_.empty()) throw Error("found no checkpoint of a committed step");
   return commits_.rbegin()->second;
-}
-
-// A commit's loss precedes its update, so only a later commit shows that its state is usable. For
-// the same reason, the first loss on new data is that of the origin, even if the fork diverges at
-// once. If the origin's own loss exceeds the limit, the limit on the new data is lower by the same
-// factor.
-const RunCommit* RetainedCommits::FindRecoveryCommit(
-    const std::map<Step, double>& initial_losses) const {
-  constexpr double kMaxLossIncrease = 1.1;
-  constexpr int kMinAgeSteps = 3;
-  const RunCommit* selected = nullptr;
-  double min_loss = std::numeric_limits<double>::infinity();
-  double excess_factor =
-      1;  // The previous commit's loss divided by its limit, or 1 if it is below.
-  auto next_change = initial_losses.begin();
-  for (const auto& [step, commit] : commits_) {
-    for (; next_change != initial_losses.end() && next_change->first < step; ++next_change) {
-      const double initial_loss = next_change->second;
-      min_loss = (std::isinf(initial_loss) ? commit.record.loss : initial_loss) / excess_factor;
-    }
-    min_loss = std::min(min_loss, commit.record.loss);
-    const double max_loss = kMaxLossIncrease * min_loss;
-    excess_factor = max_loss > 0 ? std::max(1.0, commit.record.loss / max_loss) : 1;
-    const bool is_usable = last_step_ - step >= kMinAgeSteps && commit.record.loss <= max_loss;
-    if (selected == nullptr || is_usable) selected = &commit;
-  }
-  return selected;
 }
 
 }  // namespace farpipe

@@ -24,9 +24,7 @@ class RetainedCommits {
   // Throws Error if none is retained.
   const RunCommit& GetNewestCommit() const;
 
-  // Returns a commit from before the loss began to diverge, or null if none is retained.
-  // `initial_losses` has the steps of ListDataChanges, each with the loss of the step after it.
-  const RunCommit* FindRecoveryCommit(const std::map<Step, double>& initial_losses) const;
+  const std::map<Step, RunCommit>& commits() const { return commits_; }
 
   // The last step in the current run's commit logs.
   Step last_step() const { return last_step_; }

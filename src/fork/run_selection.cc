@@ -66,7 +66,7 @@ CommandCheck CheckCommandIsAccepted(const Config& config, const fs::path& output
       CheckCommand(config, data ? std::optional(data->digest) : std::nullopt, history);
   if (!check.IsAccepted()) {
     throw Error("{}{}{}", file_mismatch, file_mismatch.empty() ? "" : ". Unless it is restored, ",
-                DescribeRefusal(check, history, {output_directory}));
+                DescribeRefusal(check, history, output_directory, {output_directory}));
   }
   return check;
 }

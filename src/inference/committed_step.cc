@@ -9,6 +9,7 @@
 #include <set>
 #include <utility>
 
+#include "base/log_output.h"
 #include "base/serialize.h"
 #include "client/retention_lease.h"
 #include "client/run_locator.h"
@@ -29,7 +30,7 @@ constexpr int kMaxAttemptCount = 5;
 constexpr int kMaxConcurrentQueries = 64;
 
 void PrintWarning(const CheckpointSource& source, const Error& error) {
-  fmt::print(stderr, "farpipe: warning: {}: {}\n", source.name, error.what());
+  LogToStderr("farpipe: warning: {}: {}", source.name, error.what());
 }
 
 // The directory of one run has the inputs of its history. Those of `train` are beside its state.

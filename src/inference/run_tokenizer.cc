@@ -1,5 +1,6 @@
 #include "inference/run_tokenizer.h"
 
+#include "base/log_output.h"
 #include "data/tokenizer_merge.h"
 #include "stage/run_inputs.h"
 
@@ -32,7 +33,7 @@ void TokenizerCollector::ReadSourcesUntil(const std::function<bool()>& is_suffic
     try {
       record_.MergeRecord(source.read_inputs());
     } catch (const Error& error) {
-      fmt::print(stderr, "farpipe: warning: {}: {}\n", source.name, error.what());
+      LogToStderr("farpipe: warning: {}: {}", source.name, error.what());
     }
   }
 }

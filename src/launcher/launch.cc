@@ -7,6 +7,7 @@
 #include "base/descriptor_limit.h"
 #include "base/log_output.h"
 #include "base/memory_size.h"
+#include "base/terminal_text.h"
 #include "base/text_file.h"
 #include "client/stored_mirror.h"
 #include "config/path_encoding.h"
@@ -30,6 +31,7 @@
 namespace farpipe {
 namespace {
 
+constexpr int kSignalExitStatusBase = 128;
 constexpr size_t kMaxFaultFileBytes = size_t{16} << 20;
 
 FaultSchedule LoadFaultSchedule(const std::filesystem::path& path, const Config& config) {
@@ -133,6 +135,19 @@ bool VerifyFinishedRun(const OutputDirectory& output) {
   return false;
 }
 
+// Returns whether it has warned of missing copies. A worker that restarted while the others exited
+// cannot check the copies, so the directories decide if the workers disagree.
+bool WarnOfUnmirroredEnd(const LocalCluster& cluster, const OutputDirectory& output) {
+  const std::string warning = cluster.DescribeUnmirroredEnd();
+  if (warning.empty() ||
+      (cluster.HasMirroredEnd() &&
+       StoredMirror(output.config(), output.path()).DescribeMissingCopy().empty())) {
+    return false;
+  }
+  LogToStderr("farpipe: warning: {}", warning);
+  return true;
+}
+
 }  // namespace
 
 int LaunchRun(LaunchOptions options) {
@@ -148,7 +163,7 @@ int LaunchRun(LaunchOptions options) {
   CheckPathEncoding(options.config.data);  // The workers read resolved_config.toml.
   CheckOutputDirectory(options.output_directory, OutputOwner::kLaunch, options.config, inputs);
   if (options.is_dry_run) {
-    fmt::print("{}\n{}\n", DescribeRun(options.config), kDryRunMessage);
+    PrintEscaped("{}\n{}\n", DescribeRun(options.config), kDryRunMessage);
     return 0;
   }
 
@@ -200,7 +215,10 @@ int LaunchRun(LaunchOptions options) {
   if (output.IsRunFinished()) {
     output.RecordRunsInWorkers();  // So that a later start changes no file.
     FinishArchive(output.config(), output.runs(), output.path(), /*uploads=*/false);
-    return 0;
+    // A schedule of faults takes workers and disks away on purpose.
+    return WarnOfUnmirroredEnd(cluster, output) && schedule.faults.empty()
+               ? kWorkerUnmirroredExitStatus
+               : 0;
   }
   if (cluster.failure_kind() == FailureKind::kDivergence) {
     throw Error("{}", AddRecoveryAdvice(cluster.failure(), output.config(), output.path(),
@@ -208,7 +226,7 @@ int LaunchRun(LaunchOptions options) {
   }
   if (!cluster.failure().empty()) throw Error("{}", cluster.failure());
   LogToStdout("Stopped after step {}. Run the same command again to resume.", report.GetLastStep());
-  return cluster.interrupt_signal();
+  return cluster.interrupt_signal() == 0 ? 0 : kSignalExitStatusBase + cluster.interrupt_signal();
 }
 
 }  // namespace farpipe

@@ -21,9 +21,10 @@ struct LaunchOptions {
 };
 
 // Starts or resumes the run as one process per worker on this machine, behind emulated links.
-// Returns 0 when the run is finished or was stopped, or else the number of the signal that
-// interrupted it. Throws Error if the run fails; after bad input, nothing on disk has changed.
-// Must be called while this process has only one thread.
+// Returns the exit status: 0 when the run is finished or was stopped, 5 when it is finished but not
+// fully mirrored without scheduled faults, or 128 plus the number of the signal that interrupted
+// it. Throws Error if the run fails; after bad input, nothing on disk has changed. Must be called
+// while this process has only one thread.
 int LaunchRun(LaunchOptions options);
 
 }  // namespace farpipe

@@ -166,7 +166,7 @@ void LocalCluster::OnReport(const LocalWorker& worker, const WorkerReport& previ
         run_report.SetCompressionRatio(*ratio);
       }
     }
-    output_.AddCommit(record);
+    output_.AddCommit(record, /*is_backlog=*/record.step < report.commits.back().step);
   }
   for (const CommitRecord& record : report.uncommitted) run_report.AddUncommittedStep(record);
   if (run_report.GetLastStep() > last_step) injector_.OnCommit(run_report.GetLastStep());
@@ -228,6 +228,17 @@ void LocalCluster::CheckForEnd() {
   }
   const bool is_overdue = exit_deadline_ && std::chrono::steady_clock::now() > *exit_deadline_;
   if (is_idle || is_overdue || !failure_.empty()) io_context_.stop();
+}
+
+std::string LocalCluster::DescribeUnmirroredEnd() const {
+  const auto worker =
+      std::ranges::find(workers_, kWorkerUnmirroredExitStatus, &LocalWorker::exit_code);
+  if (worker == workers_.end()) return "";
+  return fmt::format("worker {}: {}", worker->config().name, worker->exit_description());
+}
+
+bool LocalCluster::HasMirroredEnd() const {
+  return std::ranges::count(workers_, EXIT_SUCCESS, &LocalWorker::exit_code) > 0;
 }
 
 nlohmann::json LocalCluster::BuildSummary() {

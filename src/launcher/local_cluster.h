@@ -37,6 +37,10 @@ class LocalCluster : private LocalWorker::Delegate {
   // Why the run cannot continue; empty if it is finished or was stopped or interrupted.
   const std::string& failure() const { return failure_; }
   FailureKind failure_kind() const { return failure_kind_; }
+  // The last line of a worker that has exited with kWorkerUnmirroredExitStatus, or an empty string.
+  std::string DescribeUnmirroredEnd() const;
+  // Whether a worker has exited with 0, so it had confirmed all copies.
+  bool HasMirroredEnd() const;
 
  private:
   std::vector<std::string> BuildCommandLine(const LocalWorker& worker) override;

@@ -119,6 +119,7 @@ void LocalWorker::Start() {
   is_pinned_ = !process_options.cores.empty();
   process_ = std::move(process);
   state_ = State::kRunning;
+  exit_code_.reset();
   ++start_count_;
   ApplySpeed();
   if (is_disk_full_) SetDiskFull(true);
@@ -191,7 +192,8 @@ void LocalWorker::HandleExit(ExitStatus status, bool has_progressed) {
     const bool has_ended = status.exit_code == 0 || status.exit_code == kWorkerStoppedExitStatus ||
                            status.exit_code == kWorkerUnmirroredExitStatus;
     state_ = has_ended ? State::kEnded : State::kFailed;
-    exit_description_ = has_ended ? "" : ReadLastLine(directory() / kWorkerOutputName);
+    exit_code_ = status.exit_code;
+    exit_description_ = ReadLastLine(directory() / kWorkerOutputName);
     return;
   }
   exit_description_ = fmt::format("died of SIG{}", sigabbrev_np(status.signal_number));

@@ -83,6 +83,8 @@ class LocalWorker {
   int start_count() const { return start_count_; }
   // Says how the last process exited.
   const std::string& exit_description() const { return exit_description_; }
+  // Empty while it runs, or if a signal ended it.
+  std::optional<int> exit_code() const { return exit_code_; }
   FailureKind failure_kind() const { return failure_kind_; }
 
  private:
@@ -106,6 +108,7 @@ class LocalWorker {
   int start_count_ = 0;
   int crash_count_ = 0;  // Since the last process that made progress.
   std::string exit_description_;
+  std::optional<int> exit_code_;
   FailureKind failure_kind_ = FailureKind::kOther;
 };
 

@@ -155,9 +155,9 @@ void OutputDirectory::PrepareWorkerDirectory(const fs::path& directory) const {
   }
 }
 
-void OutputDirectory::AddCommit(const CommitRecord& record) {
+void OutputDirectory::AddCommit(const CommitRecord& record, bool is_backlog) {
   if (record.step > report_.GetLastStep() + 1) RecoverCommits();
-  if (record.step <= report_.GetLastStep() + 1) report_.AddCommit(record);
+  if (record.step <= report_.GetLastStep() + 1) report_.AddCommit(record, is_backlog);
 }
 
 void OutputDirectory::RecoverCommits() {

@@ -26,7 +26,7 @@ class OutputDirectory {
   void PrepareWorkerDirectory(const std::filesystem::path& directory) const;
 
   // Reports `record` if it is new, after any earlier commits that no worker reported.
-  void AddCommit(const CommitRecord& record);
+  void AddCommit(const CommitRecord& record, bool is_backlog);
   // Reports the commits that are only in the workers' commit logs.
   void RecoverCommits();
   // Whether the final step is committed and mirrored.

@@ -141,6 +141,7 @@ void StatusService::ExchangeRosters() {
 }
 
 void StatusService::ExchangeStatus() {
+  roster_.TrackSharedAddresses();
   ExchangeRosters();
   if (context_.now >= next_tracking_time_) {
     next_tracking_time_ = context_.now + kTrackingInterval;

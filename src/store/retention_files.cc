@@ -6,6 +6,7 @@
 #include <optional>
 #include <sstream>
 
+#include "base/command_line.h"
 #include "store/expiring_steps.h"
 #include "store/files.h"
 #include "store/legacy_layout.h"
@@ -88,8 +89,9 @@ std::string PolicyChange::DescribePins() const {
   if (pins.empty()) return "";
   return fmt::format(
       "the checkpoints of {} steps from {} to {} were kept under other [checkpoint] settings, and "
-      "are now pinned; `farpipe pin {}` lists them, and its option --remove releases them",
-      pins.size(), pins.begin()->step, pins.rbegin()->step, directory.string());
+      "are now pinned; `{}` lists them, and its option --remove releases them",
+      pins.size(), pins.begin()->step, pins.rbegin()->step,
+      FormatShellCommand({"farpipe", "pin", directory}));
 }
 
 std::optional<PolicyChange> RetentionFiles::PlanPolicyChange(const RetentionPolicy& policy,

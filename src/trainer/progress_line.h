@@ -23,6 +23,8 @@ class ProgressLine {
   void PrintCommit(const CommitRecord& record, std::optional<double> compression_ratio);
   void PrintUncommittedStep(const CommitRecord& record);
 
+  std::optional<double> EstimateStepSeconds() const { return step_rate_.EstimateStepSeconds(); }
+
  private:
   std::string FormatLine(const CommitRecord& record, std::optional<double> compression_ratio);
 

@@ -4,6 +4,7 @@
 #include <fstream>
 #include <nlohmann/json.hpp>
 #include <numeric>
+#include <span>
 
 #include "base/error.h"
 #include "base/log_output.h"
@@ -201,7 +202,7 @@ void RunReport::AddUncommittedStep(const CommitRecord& record) {
   WriteStepScalars(record);
 }
 
-void RunReport::AddCommit(const CommitRecord& record) {
+void RunReport::AddCommit(const CommitRecord& record, bool is_backlog) {
   const bool is_shown = shown_steps_.contains(record.step);
   if (!AppendCommit(record)) return;
   if (clock_start_step_ && record.step > *clock_start_step_) {
@@ -215,19 +216,30 @@ void RunReport::AddCommit(const CommitRecord& record) {
   }
   progress_line_.PrintCommit(printed, compression_ratio_);
   WarnOfNewCreep();
-  if (untimed_step_count_ > 0) RecordCommitTime(record.step, std::exchange(untimed_step_count_, 0));
+  if (untimed_step_count_ == 0) return;
+  RecordCommitTime(std::exchange(untimed_step_count_, 0));
+  if (!is_backlog) WriteSpeedScalars(record.step);
 }
 
-void RunReport::RecordCommitTime(Step step, int64_t step_count) {
+void RunReport::RecordCommitTime(int64_t step_count) {
   const auto now = std::chrono::steady_clock::now();
   const std::chrono::duration<double> gap = now - std::exchange(last_commit_time_, now);
   commit_gap_seconds_.push_back(gap.count());
   step_seconds_.insert(step_seconds_.end(), step_count,
                        gap.count() / static_cast<double>(step_count));
+}
+
+// A point covers all steps since the previous one.
+void RunReport::WriteSpeedScalars(Step step) {
+  const auto steps = std::span(step_seconds_).subspan(plotted_step_count_);
+  const double step_seconds =
+      std::accumulate(steps.begin(), steps.end(), 0.0) / static_cast<double>(steps.size());
+  // Commits that were queued during a pause arrive one by one, much faster than they were made.
+  if (step_seconds * StepRate::kOutlierFactor < progress_line_.EstimateStepSeconds()) return;
+  plotted_step_count_ = step_seconds_.size();
   const auto token_count = static_cast<double>(config_.definition.GetTokensPerStep());
-  std::map<std::string, double> scalars = {
-      {"run/step_seconds", step_seconds_.back()},
-      {"run/tokens_per_second", token_count / step_seconds_.back()}};
+  std::map<std::string, double> scalars = {{"run/step_seconds", step_seconds},
+                                           {"run/tokens_per_second", token_count / step_seconds}};
   if (compression_ratio_) scalars["run/min_compression_ratio"] = *compression_ratio_;
   tensorboard_.AddScalars(step, scalars);
 }

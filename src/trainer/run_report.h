@@ -44,7 +44,8 @@ class RunReport {
 
   // Appends the record of step GetLastStep() + 1 and, at a checkpoint step, prints the progress
   // line. Earlier steps are ignored, but a second digest for the last step throws Error.
-  void AddCommit(const CommitRecord& record);
+  // `is_backlog`: a later commit has arrived with it, so it gets no speed in TensorBoard.
+  void AddCommit(const CommitRecord& record, bool is_backlog = false);
   // The same for a step that an earlier invocation committed but did not report: it is not timed.
   void AddRecoveredCommit(const CommitRecord& record);
   // Prints the loss of a step between two checkpoints, and writes it for TensorBoard, if it
@@ -70,7 +71,8 @@ class RunReport {
   bool AppendCommit(const CommitRecord& record);
   void TruncateCommits(uint64_t size_bytes) const;
   void WriteStepScalars(const CommitRecord& record);
-  void RecordCommitTime(Step step, int64_t step_count);
+  void RecordCommitTime(int64_t step_count);
+  void WriteSpeedScalars(Step step);
   void WarnOfNewCreep();
 
   std::filesystem::path directory_;
@@ -103,6 +105,7 @@ class RunReport {
   int64_t untimed_step_count_ = 0;  // Steps that are timed with the next checkpoint step.
   Step last_printed_commit_;
   std::vector<double> step_seconds_;
+  size_t plotted_step_count_ = 0;  // The entries of `step_seconds_` that TensorBoard has.
   std::vector<double> commit_gap_seconds_;
 };
 

@@ -8,6 +8,7 @@
 #include <numeric>
 
 #include "base/log_output.h"
+#include "base/terminal_text.h"
 #include "fork/recovery_advice.h"
 #include "fork/run_selection.h"
 #include "fork/stored_mixtures.h"
@@ -500,7 +501,7 @@ void RunTraining(const Config& config, const std::filesystem::path& output_direc
   const RunInputs inputs = OpenRunInputs(config, output_directory);
   CheckOutputDirectory(output_directory, OutputOwner::kTrain, config, inputs);
   CheckResources(config, inputs, output_directory, thread_count);
-  if (is_dry_run) return fmt::print("{}\n{}\n", DescribeRun(config), kDryRunMessage);
+  if (is_dry_run) return PrintEscaped("{}\n{}\n", DescribeRun(config), kDryRunMessage);
   StartLogThreads();
   const std::filesystem::path state_directory = output_directory / kTrainerStateDirectoryName;
   WaitUntilReadable(state_directory);

@@ -237,12 +237,12 @@ void CommitReporter::WriteCommitFiles(const WorkerReport& report) {
     if (is_first_report) {
       run_report.AddRecoveredCommit(record);
     } else {
-      run_report.AddCommit(record);
+      run_report.AddCommit(record, /*is_backlog=*/record.step < report.commits.back().step);
     }
   }
   for (const CommitRecord& record : report.uncommitted) run_report.AddUncommittedStep(record);
-  // The first step was computed before this report was opened.
-  if (!records.empty()) return run_report.StartClock();
+  if (is_first_report) written_report_count_ = 0;
+  if (!records.empty()) return StartClockIfCurrent(records.back().step);
   nlohmann::json summary = {{"sent_bytes", report.sent_bytes},
                             {"event_loop_cpu_seconds", report.event_loop_cpu_seconds},
                             {"max_resident_bytes", report.max_resident_bytes}};
@@ -257,6 +257,16 @@ void CommitReporter::WriteCommitFiles(const WorkerReport& report) {
     summary["jobs"][name] = {{"count", totals.count}, {"cpu_seconds", totals.cpu_seconds}};
   }
   run_report.WriteSummary(summary);
+}
+
+// The clock must start when a step ends. After a start, the first report has the steps on the disk,
+// the second may have those that the worker has missed, and so may any with several steps.
+void CommitReporter::StartClockIfCurrent(Step step) {
+  const Step previous_step = std::exchange(last_written_step_, std::max(last_written_step_, step));
+  ++written_report_count_;
+  if (step == Step(1) || (written_report_count_ > 2 && step == previous_step + 1)) {
+    OpenRunReport().StartClock();
+  }
 }
 
 StoreReader CommitReporter::CreateStoreReader() const {

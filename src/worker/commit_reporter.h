@@ -42,6 +42,7 @@ class CommitReporter {
                     std::vector<CommitRecord> uncommitted = {});
   // These run on `thread_`.
   void WriteCommitFiles(const WorkerReport& report);
+  void StartClockIfCurrent(Step step);
   // Reads this process's run, even if the directory has recorded a later fork.
   StoreReader CreateStoreReader() const;
   RunReport& OpenRunReport();
@@ -64,7 +65,10 @@ class CommitReporter {
   CreepDetector boundary_creep_detector_;
   std::map<Stage, std::string> boundary_creep_;
   std::optional<CommitRecord> last_validation_;
-  std::optional<RunReport> run_report_;  // Used by `thread_` only.
+  // These three are used by `thread_` only.
+  std::optional<RunReport> run_report_;
+  int64_t written_report_count_ = 0;
+  Step last_written_step_;
   JobThread thread_{"report"};
 };
 

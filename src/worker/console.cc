@@ -2,10 +2,13 @@
 
 #include <cstdio>
 
+#include "base/terminal_text.h"
+
 namespace farpipe {
 
 void Console::PrintLine(const std::string& text) {
-  thread_.SubmitUnlessBacklogged([line = text + "\n"] { std::fputs(line.c_str(), stderr); });
+  thread_.SubmitUnlessBacklogged(
+      [line = EscapeControlCharacters(text) + "\n"] { std::fputs(line.c_str(), stderr); });
 }
 
 void Console::PrintWarning(const std::string& text) {

@@ -14,6 +14,7 @@
 #include "store/run_directory.h"
 #include "store/state_directories.h"
 #include "store/stored_record.h"
+#include "worker/refusal_target.h"
 
 namespace farpipe {
 namespace {
@@ -170,8 +171,9 @@ std::string FindHistoryError(const Config& config, const RunHistory& history,
 
 std::string DescribeRefusedArguments(const WorkerOptions& options, const CommandCheck& check,
                                      const RunHistory& history) {
-  return fmt::format("{}\nUnless the run is going, its workers need --paused for that.",
-                     DescribeRefusal(check, history, GetForkTarget(options)));
+  return fmt::format(
+      "{}\nUnless the run is going, its workers need --paused for that.",
+      DescribeRefusal(check, history, options.state_directory, GetForkTargetWithPeers(options)));
 }
 
 StartupRun ReadStartupRun(const WorkerOptions& options) {

@@ -3,6 +3,7 @@
 #include <random>
 
 #include "archive/archive_restore.h"
+#include "base/log_output.h"
 #include "base/memory_size.h"
 #include "base/serialize.h"
 #include "base/url_check.h"
@@ -24,6 +25,7 @@
 #include "worker/memory_check.h"
 #include "worker/startup_run.h"
 #include "worker/state_directory.h"
+#include "worker/stored_roster.h"
 
 namespace farpipe {
 namespace {
@@ -64,7 +66,7 @@ void ActivateFork(const WorkerOptions& options) try {
   throw;
 } catch (const Error& error) {
   // Unlike fmt::print, this does not throw if the log is on the same full disk.
-  std::fputs(fmt::format("farpipe: warning: {}; retrying\n", error.what()).c_str(), stderr);
+  LogToStderr("farpipe: warning: {}; retrying", error.what());
 }
 
 // A new worker may join an existing run despite `error`, but starts none.
@@ -81,17 +83,6 @@ bool MayHaveMissedEnd(const WorkerOptions& options) {
   const std::chrono::duration<double> now = std::chrono::system_clock::now().time_since_epoch();
   return !timing || MayHaveReachedStep(*timing, definition.training.steps,
                                        definition.GetTokensPerStep(), now.count());
-}
-
-// A copy of a state directory has another path or host, or a worker with another name. The port
-// that is listened on may change between starts.
-Digest ComputeDirectoryId(const WorkerOptions& options) {
-  std::error_code ignored;
-  const std::string path = std::filesystem::weakly_canonical(
-                               std::filesystem::absolute(options.state_directory) / "", ignored) /
-                           "";
-  return ComputeDigest(
-      Serialize(std::tuple(options.name, GetAdvertisedAddress(options, /*listen_port=*/0), path)));
 }
 
 }  // namespace

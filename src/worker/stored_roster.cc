@@ -20,6 +20,17 @@ std::optional<StoreMetadata> ReadMetadataOrCopy(const std::filesystem::path& sta
 
 }  // namespace
 
+// A copy of a state directory has another path or host, or a worker with another name. The port
+// that is listened on may change between starts.
+Digest ComputeDirectoryId(const WorkerOptions& options) {
+  std::error_code ignored;
+  const std::string path = std::filesystem::weakly_canonical(
+                               std::filesystem::absolute(options.state_directory) / "", ignored) /
+                           "";
+  return ComputeDigest(
+      Serialize(std::tuple(options.name, GetAdvertisedAddress(options, /*listen_port=*/0), path)));
+}
+
 void AddStoredRoster(const std::filesystem::path& state_directory, Digest directory_id,
                      RosterReport& report) try {
   const std::optional<StoreMetadata> metadata = ReadMetadataOrCopy(state_directory);

@@ -3,8 +3,12 @@
 #include <filesystem>
 
 #include "protocol/membership/roster_report.h"
+#include "worker/worker_options.h"
 
 namespace farpipe {
+
+// Returns NodeOptions::directory_id.
+Digest ComputeDirectoryId(const WorkerOptions& options);
 
 // Adds the roster in `state_directory` to the report of a worker whose node has not restored it.
 // `directory_id` is NodeOptions::directory_id. Throws Error if it is unreadable, and `report` names

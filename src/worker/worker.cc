@@ -2,6 +2,7 @@
 
 #include "base/descriptor_limit.h"
 #include "base/log_output.h"
+#include "base/terminal_text.h"
 #include "data/remote_buckets.h"
 #include "model/fingerprint.h"
 #include "trainer/run_progress.h"
@@ -410,17 +411,16 @@ bool Worker::RequestDrain() {
 void CheckWorker(WorkerOptions options) {
   const StartupState state = LoadStartupState(options, /*is_dry_run=*/true);
   if (!state.fork_error.empty()) throw Error("{}", state.fork_error);
-  for (const std::string& warning : state.warnings)
-    fmt::print(stderr, "farpipe: warning: {}\n", warning);
+  for (const std::string& warning : state.warnings) LogToStderr("farpipe: warning: {}", warning);
   if (const std::string& error = state.selector.GetOwnError(); !error.empty()) {
-    return fmt::print("This worker would ask the others for the run, because {}\n", error);
+    return PrintEscaped("This worker would ask the others for the run, because {}\n", error);
   }
   if (!state.pause_reason.empty()) {
-    return fmt::print("This worker would pause, because {}\n", state.pause_reason);
+    return PrintEscaped("This worker would pause, because {}\n", state.pause_reason);
   }
   if (options.stage == 0 && !options.is_paused)
     OpenRunInputs(options.config, options.state_directory);
-  fmt::print("{}\n{}\n", DescribeRun(options.config), kDryRunMessage);
+  PrintEscaped("{}\n{}\n", DescribeRun(options.config), kDryRunMessage);
 }
 
 void RunWorker(WorkerOptions options) {

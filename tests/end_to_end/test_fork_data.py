@@ -296,3 +296,16 @@ def test_a_restored_run_does_not_roll_back_to_the_paths_of_its_command(cluster):
     assert read_history(run.directory / "restored")[-1]["data_overrides"] == []
     cluster.edit_config(settings)
     check_success(train(run, "restored"))
+
+
+def test_a_fork_from_a_machine_with_only_some_new_files_is_refused(cluster):
+    cluster.start_workers(STAGES)
+    cluster.wait_for_step("b", 5)
+    cluster.add_file("web")
+    shutil.copytree(cluster.data_directory, cluster.client_directory, dirs_exist_ok=True)
+    cluster.add_file("web")
+    result = cluster.fork_by_address(select_sources("web", "code"), has_files=False)
+    assert result.returncode == 1 and "match other tokens" in result.stderr, result
+    assert len(list_run_directories(cluster.get_directory("a"))) == 1
+    result = cluster.fork_by_address(select_sources("web", "code"))
+    assert parse_fork_data(result)[0] == (0.9, "web", 3)

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/command_line.h"
+
 namespace farpipe {
 namespace {
 
@@ -45,10 +47,10 @@ std::string DescribeRollback(const Context& context, Step first_step, Step commi
   // Other recent steps would expire before the operator has typed the command.
   for (Step step = first_step - 1; step > Step(0); step = step - 1) {
     if (context.IsPermanent(step) || context.retention.IsRetainedSnapshot(step, committed_step)) {
-      return fmt::format(
-          "roll back with `farpipe fork --fork-at {} {} --secret-file FILE`, which abandons {} "
-          "committed steps",
-          step, context.options.address, committed_step - step);
+      return fmt::format("roll back with `{}`, which abandons {} committed steps",
+                         FormatShellCommand({"farpipe", "fork", "--fork-at", fmt::to_string(step),
+                                             context.options.address, "--secret-file", "FILE"}),
+                         committed_step - step);
     }
   }
   return "`farpipe fork --fork-at` has no earlier snapshot or pin to roll back to, so start a new "

@@ -173,6 +173,8 @@ std::vector<RosterEntry> WorkerRoster::ListAbsentWorkers(bool includes_replaced)
   for (const WorkerInfo* worker : membership_.ListUnreachable()) {
     entries.push_back(CreateEntry(*worker));
     entries.back().has_left |= IsForgotten(*worker);
+    // Without an address, it does not count as replaced, also after a restart and at the peers.
+    if (shared_addresses_.HasSharedAddress(worker->name)) entries.back().address.clear();
   }
   for (RosterEntry& entry : entries) {
     if (const Time* loss_time = FindOrNull(loss_times_, entry.name)) {
@@ -230,6 +232,7 @@ std::vector<RosterEntry> WorkerRoster::ListEntriesToStore() const {
   for (RosterEntry& entry : entries) {
     if (lost_entries_.contains(entry.name)) entry.is_second_hand = false;
     entry.hosted_stages.clear();
+    if (shared_addresses_.HasSharedAddress(entry.name)) entry.address.clear();
     entry.absence_ms -= entry.absence_ms % kStoredAbsenceUnitMs;
   }
   std::ranges::sort(entries, {}, &RosterEntry::name);

@@ -7,6 +7,7 @@
 #include "protocol/context.h"
 #include "protocol/membership/membership.h"
 #include "protocol/membership/roster_report.h"
+#include "protocol/membership/shared_address_tracker.h"
 
 namespace farpipe {
 
@@ -28,6 +29,7 @@ class WorkerRoster {
   std::vector<RosterEntry> ListEntriesToStore() const;
   // Also maintains Context::forgotten_workers and Context::unseen_worker_count.
   void UpdateAbsences();
+  void TrackSharedAddresses() { shared_addresses_.Update(membership_, context_.now); }
   // Whether another process has reported the loss of a host of `stage` that this one has never met.
   bool HasLostHost(Stage stage) const;
   // Sets RosterEntry::has_left. It does nothing unless `name` is an unreachable worker.
@@ -57,6 +59,8 @@ class WorkerRoster {
 
   Context& context_;
   const Membership& membership_;
+  SharedAddressTracker shared_addresses_{4 *
+                                         milliseconds(context_.options.settings.peer_timeout_ms)};
   std::vector<RosterEntry> restored_entries_;  // Those of which the membership has no record.
   std::map<WorkerName, Time> loss_times_;
   // The forgotten processes of which the membership has a record. A later one is a member again.

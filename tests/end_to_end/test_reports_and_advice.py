@@ -1,0 +1,194 @@
+"""Reports are true, and printed commands run."""
+
+import json
+import re
+import subprocess
+
+import pytest
+from fork_helpers import fork_directory, read_runs, run_fork, run_printed_fork, train
+from launched_run import (ENDLESS_RUN, FIXED_STAGES, check_success, create_fault, create_worker,
+                          create_workers, run_farpipe, wait_until)
+from worker_cluster import FixedAddressGroup
+
+
+def run_in_shell(output):
+    """Runs the last printed `fork` command, as a user would."""
+    command = re.findall(r"^  (\S+ fork .*)", output, re.MULTILINE)[-1]
+    return subprocess.run(["sh", "-c", command], capture_output=True, text=True)
+
+
+def list_unreachable_workers(status):
+    return [alert["subject"] for alert in status["alerts"] if alert["kind"] == "worker_unreachable"]
+
+
+def test_dead_worker_with_a_copied_advertised_address_raises_an_alert(run):
+    group = FixedAddressGroup(run, ENDLESS_RUN, "abc")
+    group.start_workers({"a": 0, "b": 1})
+    group.wait_for_step("a", 1)
+    group.start("c", 1, "--advertise", group.get_address("b"))
+    group.wait_for_step("c", len(group.read_commits("a")) + 10)
+    group.wait_for_status("a", lambda status: len(status["workers"]) == 3, "a lists c")
+    group.kill("c")
+    group.wait_for_step("a", len(group.read_commits("a")) + 10)
+    group.wait_for_status("a", lambda status: list_unreachable_workers(status) == ["c"],
+                          "a alerts that c is lost")
+    group.stop_workers("a")
+    group.start_workers({"a": 0, "b": 1})
+    group.wait_for_status("a", lambda status: status["phase"] == "training"
+                          and list_unreachable_workers(status) == ["c"], "a alerts again")
+
+
+def test_advice_after_a_second_equal_divergence_runs(run):
+    def diverge():
+        fork_directory(run.directory / "train", None, {
+            "training.steps": 30, "optimizer.learning_rate": 1e30}, ["--force"])
+        result = train(run)
+        assert "The run diverged" in result.stderr
+        return result.stderr
+
+    run.configure([], {"training.steps": 10})
+    check_success(train(run))
+    run_printed_fork(diverge())
+    check_success(run_in_shell(diverge()))
+    check_success(train(run))
+
+
+def test_advice_says_that_no_retained_step_precedes_the_divergence(run):
+    run.configure([], {"training.steps": 5000, "optimizer.name": "adamw",
+                       "optimizer.learning_rate": 0.0202, "optimizer.weight_decay": 100,
+                       "optimizer.decay_fraction": 0, "checkpoint.history_mib": 0})
+    result = train(run)
+    assert "Its loss had risen before the first retained step" in result.stderr, result.stderr
+    check_success(run_in_shell(result.stderr))
+
+
+def test_command_of_a_refused_dry_run_changes_nothing(run):
+    directory = run.directory / "train"
+    run.configure([], {"training.steps": 10})
+    check_success(train(run))
+    fork_directory(directory, 5, {"optimizer.weight_decay": 0.2})
+    result = run_fork(directory, 5, {"optimizer.learning_rate": 0.001}, ["--dry-run", "--force"])
+    assert "--force" in result.stderr
+    check_success(run_in_shell(result.stderr))
+    assert len(read_runs(directory)) == 2
+
+
+def test_printed_command_quotes_any_path(run):
+    name = "a 'b' $c \x1b[2J\x9b\r"
+    run.configure([], {"training.steps": 10})
+    check_success(train(run, name))
+    result = train(run, name, settings={"training.steps": 20})
+    assert result.returncode == 1 and not re.search("[\x1b\x9b]", result.stderr), result
+    check_success(run_in_shell(result.stderr))
+    assert len(read_runs(run.directory / name)) == 2
+
+
+@pytest.mark.parametrize("join", ["abc", ""])
+def test_advice_of_a_refused_start_runs(run, join):
+    group = FixedAddressGroup(run, ENDLESS_RUN, "abc")
+    group.start_workers({"a": 0, "b": 1, "c": 1})
+    group.wait_for_step("c", 5)
+    path = group.get_directory("c") / "metadata"
+    wait_until(lambda: path.exists() and group.get_address("a").encode() in path.read_bytes(),
+               "c has stored the address of a")
+    group.kill("c")
+    group.wait_for_step("a", len(group.read_commits("a")) + 10)
+    group.start("c", 1, "--set=training.steps=2000000", join=join)
+    assert group.wait_for_exit(["c"]) == [1]
+    check_success(run_in_shell(group.read_log("c")))
+    group.wait_for_status("a", lambda status: status["final_step"] == 2000000, "a has forked")
+
+
+def test_control_characters_of_a_path_are_escaped(run):
+    run.configure([], {"data.train": ["\x1b[2Jtrain.bin"]})
+    result = train(run)
+    assert result.returncode == 1 and "[2Jtrain.bin" in result.stderr
+    assert "\x1b" not in result.stderr
+    assert "\\x1b[2J" in run_farpipe("status", "a", "\x1b[2J").stderr
+
+
+def test_fetched_commits_have_no_speed_in_tensorboard(run):
+    def count_speeds():
+        return sum(path.read_bytes().count(b"run/tokens_per_second")
+                   for path in group.get_directory("c").glob("tensorboard/*"))
+
+    group = FixedAddressGroup(run, {**ENDLESS_RUN, **FIXED_STAGES}, "abc")
+    group.start_workers({"a": 0, "b": 1, "c": 1})
+    group.wait_for_step("c", 5)
+    group.kill("c")
+    group.wait_for_step("a", len(group.read_commits("a")) + 30)
+    group.stop_workers("a")
+    group.start("c", 1)
+    group.wait_for_status("c", lambda status: status.get("last_commit"), "c has read its log")
+    speed_count = count_speeds()
+    last_step = len(group.read_commits("b"))
+    # Stage 0 has no worker, so every new commit of c is a fetched one.
+    group.start("b", 1)
+    group.wait_for_step("c", last_step)
+    assert count_speeds() <= speed_count
+
+
+def predict_run(run, rates):
+    """`rates` has the Mbit/s of each listed pair of sites."""
+    links = ", ".join(f"{{sites = {json.dumps(sites)}, mbit_per_second = {rate}}}"
+                      for sites, rate in rates.items())
+    return run_farpipe("plan", run.config_path, "--predict-only", "--teraflops", 1, "--json",
+                       "--set", f"cluster.links=[{links}]")
+
+
+def test_plan_names_a_site_that_no_link_reaches(run):
+    run.configure([*create_workers([1, 1]), create_worker("s1b", 1, "centrl")],
+                  {"model.layers_per_stage": [1, 1]})
+    result = predict_run(run, {("east", "central"): 10})
+    assert result.returncode == 1 and "centrl" in result.stderr
+    assert "cluster.links is empty" in check_success(predict_run(run, {})).stderr
+
+
+def test_plan_gives_an_unlisted_link_the_rate_of_its_path(run):
+    run.configure(create_workers([1, 1, 1]), {"model.layers_per_stage": [1, 1, 1]})
+    rates = {("east", "west"): 1, ("central", "west"): 5}
+    result = check_success(predict_run(run, rates))
+    assert "no link between central and east" in result.stderr
+    expected = check_success(predict_run(run, {**rates, ("central", "east"): 1}))
+    assert json.loads(result.stdout) == json.loads(expected.stdout)
+
+
+def test_verify_accepts_a_complete_sum_that_no_commit_used(run):
+    """The added events are those of a faulty replica that died before it sent its sum."""
+    run.launch_and_check(create_workers([1, 1, 1]), FIXED_STAGES)
+    additions = [event for event in run.read_events("s1a", "add") if event["step"] == 5]
+    additions[-1]["digest"] = "1" * 32
+    with (run.get_worker_directory("s0a") / "events.jsonl").open("a") as file:
+        for sequence, event in enumerate(additions):
+            print(json.dumps({**event, "sequence": sequence}), file=file)
+    result = run_farpipe("verify", run.output_directory)
+    assert "disagree on the gradient" in result.stdout
+    assert result.returncode == 0, result.stdout
+    assert "no commit used the result of" in result.stdout
+
+
+@pytest.mark.parametrize("has_schedule", [False, True])
+def test_launch_reports_that_a_site_lacks_the_final_step(run, has_schedule):
+    workers = [create_worker(f"{site}{stage}", stage, site)
+               for site in ["east", "central"] for stage in range(2)]
+    settings = {**FIXED_STAGES, "model.layers_per_stage": [1, 1], "training.steps": 10}
+    run.launch_and_check(workers, settings)
+    fork_directory(run.output_directory, None, {"training.steps": 20})
+    faults = [create_fault("set_speed", "east0", speed=0.9, after_step=12)] if has_schedule else []
+    run.configure(workers[:2], settings, faults)
+    assert run.launch() == (0 if has_schedule else 5)
+    assert "The final step is only in site east" in run.log_path.read_text()
+    run.configure(workers, settings)
+    assert run.launch() == 0
+
+
+def test_evaluate_names_an_unknown_setting_of_the_recorded_configuration(run, monkeypatch):
+    run.configure([], {"training.steps": 2})
+    check_success(train(run))
+    with (run.directory / "train/resolved_config.toml").open("a") as file:
+        print("unknown_setting = 1", file=file)
+    # So that a double free always aborts.
+    monkeypatch.setenv("LD_PRELOAD", "libc_malloc_debug.so.0")
+    monkeypatch.setenv("MALLOC_CHECK_", "3")
+    result = run_farpipe("evaluate", run.directory / "train")
+    assert result.returncode == 1 and "unknown_setting" in result.stderr, result
