@@ -10,6 +10,15 @@
 #include "stage/sum_encoding.h"
 
 namespace farpipe {
+namespace {
+
+size_t ComputeStateSizeBytes(const StageContext& context) {
+  const std::vector<double>& parent_sizes = context.definition->origin.fork.state_sizes_bytes;
+  const double parent_size = parent_sizes.empty() ? 0 : parent_sizes.at(context.stage.value());
+  return std::max(GetMaxStateSizeBytes(context), static_cast<size_t>(parent_size));
+}
+
+}  // namespace
 
 double ComputeValidationLoss(const RunDefinition& definition, int64_t loss_sum) {
   return ComputeMeanLoss(loss_sum, definition.training.validation_microbatches);
@@ -18,7 +27,8 @@ double ComputeValidationLoss(const RunDefinition& definition, int64_t loss_sum) 
 StageEngine::StageEngine(std::shared_ptr<const RunDefinition> definition, Digest run_id,
                          Stage stage, std::shared_ptr<const Dataset> dataset)
     : context_(std::make_shared<const StageContext>(std::move(definition), run_id, stage)),
-      reader_(std::make_shared<const MicrobatchReader>(context_->definition, std::move(dataset))) {}
+      reader_(std::make_shared<const MicrobatchReader>(context_->definition, std::move(dataset))),
+      state_size_bytes_(ComputeStateSizeBytes(*context_)) {}
 
 StatePtr StageEngine::DecodeState(SharedBytes bytes, ThreadPool& pool) const {
   const ScopedFlushToZero flush_to_zero;
@@ -67,12 +77,6 @@ SharedBytes StageEngine::MergeSums(Step step, std::span<const SharedBytes> sums,
 void StageEngine::VerifySum(Step step, const SharedBytes& sum, ThreadPool& pool) const {
   VerifySumValues(*context_->sum_layout, {context_->run_id, context_->stage, step}, sum.span(),
                   pool);
-}
-
-size_t StageEngine::GetStateSizeBytes() const {
-  const std::vector<double>& parent_sizes = context_->definition->origin.fork.state_sizes_bytes;
-  const double parent_size = parent_sizes.empty() ? 0 : parent_sizes.at(context_->stage.value());
-  return std::max(GetMaxStateSizeBytes(*context_), static_cast<size_t>(parent_size));
 }
 
 }  // namespace farpipe

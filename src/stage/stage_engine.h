@@ -121,11 +121,12 @@ class StageEngine {
 
   // Upper bounds, for memory budgets and for refusing oversized objects.
   size_t GetActivationSizeBytes() const;
-  size_t GetStateSizeBytes() const;
+  size_t GetStateSizeBytes() const { return state_size_bytes_; }
 
  private:
   std::shared_ptr<const StageContext> context_;
   std::shared_ptr<const MicrobatchReader> reader_;
+  size_t state_size_bytes_;  // Computing it allocates the codec's matrices.
 };
 
 }  // namespace farpipe
