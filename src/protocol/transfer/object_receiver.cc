@@ -4,6 +4,9 @@ namespace farpipe {
 namespace {
 
 constexpr uint64_t kAcknowledgeEveryBytes = uint64_t{512} << 10;
+// Inside a site, three quarters of the data stream's window suffice, and a small packet costs as
+// much CPU time as ten full ones (journal/traffic-cpu-time.md).
+constexpr uint64_t kLocalAcknowledgeEveryBytes = uint64_t{2} << 20;
 constexpr uint64_t kMaxObjectBytes = uint64_t{64} << 30;
 
 }  // namespace
@@ -114,6 +117,15 @@ void ObjectReceiver::Acknowledge(const WorkerName& name, Source& source, StreamK
       ChunkAck{source.generation, background, stream.position, kind == StreamKind::kDetour});
 }
 
+bool ObjectReceiver::IsAcknowledgementDue(const WorkerName& name, const Stream& stream,
+                                          StreamKind kind) const {
+  const uint64_t unacknowledged_bytes = stream.position - stream.acknowledged_position;
+  if (unacknowledged_bytes < kAcknowledgeEveryBytes) return false;
+  const WorkerInfo* source = overlay_.membership().FindRecord(name);
+  const bool is_local = source != nullptr && source->site == context_.options.site;
+  return !is_local || kind != StreamKind::kData || unacknowledged_bytes >= kLocalAcknowledgeEveryBytes;
+}
+
 const ObjectKey* ObjectReceiver::FindKey(const WorkerName& source, const Chunk& chunk) const {
   const Source* entry = FindOrNull(sources_, source);
   return entry != nullptr ? FindOrNull(entry->keys, chunk.request_id) : nullptr;
@@ -163,7 +175,7 @@ std::optional<ReceivedObject> ObjectReceiver::OnChunk(const WorkerName& source_n
   stream.id = chunk.stream_id;
   stream.position += payload.size();
   // The window of a detour counts objects.
-  if (payload.empty() || stream.position - stream.acknowledged_position >= kAcknowledgeEveryBytes ||
+  if (payload.empty() || IsAcknowledgementDue(source_name, stream, kind) ||
       (kind == StreamKind::kDetour && chunk.offset + payload.size() == chunk.object_size)) {
     Acknowledge(source_name, *source, kind);
   }

@@ -94,6 +94,7 @@ class ObjectReceiver {
 
   void AddRequest(const ObjectKey& key, Request& request);
   uint64_t GetReceivedSize(const ObjectKey& key) const;
+  bool IsAcknowledgementDue(const WorkerName& name, const Stream& stream, StreamKind kind) const;
   // Does nothing while the sink is backlogged with a state of the stream.
   void Acknowledge(const WorkerName& name, Source& source, StreamKind kind);
   void Subscribe(const WorkerName& name, Source& source, bool is_whole);
