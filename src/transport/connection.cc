@@ -156,6 +156,8 @@ void Connection::MoveToExecutor(const asio::any_io_executor& executor) {
   timer_ = asio::steady_timer(executor);
 }
 
+// SO_RCVLOWAT would save wake-ups, but makes the kernel acknowledge every second packet instead of
+// every read, which costs more (journal/traffic-cpu-time.md).
 Task<Frame> Connection::ReadFrame() {
   while (true) {
     CheckOpen();
@@ -165,7 +167,6 @@ Task<Frame> Connection::ReadFrame() {
     read_bytes_.store(BIO_number_read(SSL_get_rbio(ssl_.get())), std::memory_order_relaxed);
     if (result <= 0) {
       CheckNeedsInput(result);
-      SetWakeThreshold(buffer.size());
       co_await WaitForSocket(tcp::socket::wait_read);
     } else if (std::optional<Frame> frame = decoder_.CommitInput(result)) {
       co_return *std::move(frame);
@@ -204,21 +205,6 @@ Task<> Connection::Flush() {
     bbr_restarter_.OnUnblocked(BbrRestarter::Clock::now());
   }
   output_.clear();
-}
-
-// OpenSSL may already hold all but one byte of the first record that the frame lacks.
-void Connection::SetWakeThreshold(size_t missing_frame_bytes) {
-  const size_t threshold_bytes =
-      std::max<size_t>(missing_frame_bytes, SSL3_RT_MAX_PLAIN_LENGTH + 1) -
-      SSL3_RT_MAX_PLAIN_LENGTH;
-  if (wake_threshold_bytes_.exchange(threshold_bytes) == threshold_bytes) return;
-  socket_.set_option(tcp::socket::receive_low_watermark(static_cast<int>(threshold_bytes)));
-}
-
-uint64_t Connection::GetReceivedBytes() const {
-  asio::error_code ignored;
-  const size_t unread_bytes = wake_threshold_bytes_ > 1 ? socket_.available(ignored) : 0;
-  return read_bytes_ + unread_bytes;
 }
 
 Duration Connection::GetRoundTripTime() { return Duration(GetTcpInfo(socket_).tcpi_rtt); }

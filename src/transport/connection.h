@@ -79,7 +79,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
   // Another thread may call these five, but not during or after Close.
   // Counts ciphertext, so it grows while a TLS record or a frame is still incomplete.
-  uint64_t GetReceivedBytes() const;
+  uint64_t GetReceivedBytes() const { return read_bytes_; }
   // The kernel's smoothed estimate, which includes the time in the link's queue.
   Duration GetRoundTripTime();
   Duration GetMinRoundTripTime();
@@ -107,8 +107,6 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void CheckOpen() const;
   void Encrypt(ByteSpan plaintext);
   void EncryptStagedBytes();
-  // Keeps the kernel from waking the reader for every packet of a long frame.
-  void SetWakeThreshold(size_t missing_frame_bytes);
   Task<> WaitForSocket(asio::socket_base::wait_type type);
   // Call after an OpenSSL function returned `result` <= 0. Throws unless it needs more input.
   void CheckNeedsInput(int result) const;
@@ -122,7 +120,6 @@ class Connection : public std::enable_shared_from_this<Connection> {
   uint64_t key_record_count_ = 0;  // At least the records that the sending key has protected.
   Bytes output_;                   // Ciphertext.
   std::shared_ptr<SSL> ssl_;       // Reads from the socket, and writes to `output_`.
-  std::atomic<size_t> wake_threshold_bytes_ = 1;
   std::atomic<uint64_t> read_bytes_ = 0;  // From the socket.
   FrameDecoder decoder_;
   Bytes staged_bytes_;  // Short pieces of plaintext that will share a TLS record.
