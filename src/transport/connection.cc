@@ -17,6 +17,8 @@ namespace {
 using asio::ip::tcp;
 
 constexpr size_t kMaxStagedPieceBytes = 4 << 10;
+// Less leaves in TCP's initial window.
+constexpr size_t kMinBurstBytes = 16 << 10;
 // One recv() fetches several TLS records.
 constexpr size_t kReadBufferBytes = 64 << 10;
 
@@ -190,6 +192,9 @@ size_t Connection::GetOutputBytes() const { return staged_bytes_.size() + output
 
 Task<> Connection::Flush() {
   EncryptStagedBytes();
+  if (output_.size() >= kMinBurstBytes) {
+    bbr_restarter_.OnBurst(socket_.native_handle(), BbrRestarter::Clock::now());
+  }
   size_t sent_bytes = 0;
   while (true) {
     CheckOpen();
