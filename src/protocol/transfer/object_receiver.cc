@@ -123,7 +123,8 @@ bool ObjectReceiver::IsAcknowledgementDue(const WorkerName& name, const Stream& 
   if (unacknowledged_bytes < kAcknowledgeEveryBytes) return false;
   const WorkerInfo* source = overlay_.membership().FindRecord(name);
   const bool is_local = source != nullptr && source->site == context_.options.site;
-  return !is_local || kind != StreamKind::kData || unacknowledged_bytes >= kLocalAcknowledgeEveryBytes;
+  return !is_local || kind != StreamKind::kData ||
+         unacknowledged_bytes >= kLocalAcknowledgeEveryBytes;
 }
 
 const ObjectKey* ObjectReceiver::FindKey(const WorkerName& source, const Chunk& chunk) const {
