@@ -76,6 +76,20 @@ Plain sockets with each policy, messages of 253 kB with exponential gaps, 0.1% l
 
 The last column is why the last rule is kept: on a slow link the higher rate overflows the queue.
 
+The separate machines showed a worse case. `ss` sampled three workers' busy connections across the 90 ms link four times a second, in one run each:
+
+| | without the rule | with it |
+| --- | --- | --- |
+| Pacing rate at the 3rd, 10th and 50th percentile, Mbit/s | 10, 31, 135 | 133, 166, 317 |
+| Samples under 15 Mbit/s | 15 of 267 | 0 of 348 |
+| From a task's end to its idle consumer's start: median, 90% and longest, ms; about 50 messages | 174, 2,164, 2,476 | 159, 497, 710 |
+| The same across 40 ms | 52, 144, 703 | 50, 98, 264 |
+
+Without the rule, one connection had left the startup phase at 4 Mbit/s, and reached only 10 in the next 3 s, while ten gradients queued. The old rules missed it: it neither paused nor had a recorded peak.
+An earlier run had a stall of 3.0 s on that link, which was first taken for a lost last packet. The steps took 5.34 and 4.78 s, but the second run also had fewer guests.
+
+Also restarting a backlogged connection whose estimate is under 20 Mbit/s gained nothing more. With new connections and 0.3% loss, the means of four runs were 164 to 197 ms before, 121 to 150 with the rule, and 122 to 158 with both.
+
 `benchmarks/link_throughput.py --seconds 6 --repeats 3` on the same emulator, alternating, payload Mbit/s of steps 2 and 3:
 
 | link | with all changes | before |
