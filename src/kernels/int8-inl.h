@@ -151,6 +151,21 @@ HWY_INLINE Int32Vector GetMagnitudeBits(FloatVector values) {
   return hn::BitCast(kInt32Tag, values) & hn::Set(kInt32Tag, 0x7fffffff);
 }
 
+// Returns the largest magnitude in each lane that the scale of a rotated group must cover. With
+// kLimitsPairs, that includes the sums of bytes 0 and 1, and of bytes 2 and 3, of each word.
+template <bool kLimitsPairs>
+HWY_INLINE Int32Vector FindGroupMaximum(const Group& group) {
+  Int32Vector maximum = GetMagnitudeBits(group[0]);
+  FARPIPE_UNROLL
+  for (size_t v = 0; v < kGroupVectorCount; ++v) {
+    if (v > 0) maximum = hn::Max(maximum, GetMagnitudeBits(group[v]));
+    if (kLimitsPairs && v / kWordVectorCount % 2 == 0) {
+      maximum = hn::Max(maximum, GetMagnitudeBits(group[v] + group[v + kWordVectorCount]));
+    }
+  }
+  return maximum;
+}
+
 // Lane i of the result is the largest of the kLaneCount elements from rows[i * kLaneCount].
 template <size_t kRowCount = kLaneCount>
 HWY_INLINE Int32Vector FindRowMaxima(const int32_t* rows) {

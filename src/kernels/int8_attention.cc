@@ -14,20 +14,6 @@ namespace {
 
 constexpr size_t kPrefetchRowCount = 64;
 
-// Returns the largest magnitude in each lane that the row's scale must cover.
-template <FactorRole kRole>
-HWY_INLINE Int32Vector FindGroupMaximum(const Group& group) {
-  Int32Vector maximum = hn::Zero(kInt32Tag);
-  FARPIPE_UNROLL
-  for (size_t v = 0; v < kGroupVectorCount; ++v) {
-    maximum = hn::Max(maximum, GetMagnitudeBits(group[v]));
-    if (kRole == FactorRole::kRight && v / kWordVectorCount % 2 == 0) {
-      maximum = hn::Max(maximum, GetMagnitudeBits(group[v] + group[v + kWordVectorCount]));
-    }
-  }
-  return maximum;
-}
-
 }  // namespace
 
 // Takes kLaneCount rows at a time, whose scales then come from one vector operation.
@@ -51,7 +37,7 @@ void QuantizeHeadRows(MatrixView<const Bf16> rows, uint32_t* words, std::span<fl
           __builtin_prefetch(later_row + kCacheLineBytes, 0, 2);
           StoreGroup(groups[i], &rotated[column * kLaneCount + (row + i) * kGroupSize]);
           int32_t* const row_maxima = &maxima[(row + i) * kLaneCount];
-          Int32Vector maximum = FindGroupMaximum<kRole>(groups[i]);
+          Int32Vector maximum = FindGroupMaximum<kRole == FactorRole::kRight>(groups[i]);
           if (column > 0) maximum = hn::Max(maximum, hn::Load(kInt32Tag, row_maxima));
           hn::Store(maximum, kInt32Tag, row_maxima);
         }

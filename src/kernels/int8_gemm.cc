@@ -123,12 +123,8 @@ Int8Panels::Int8Panels(const Operand& source, ThreadPool& pool, const LeftQuanti
   pool.ParallelFor(DivideRoundingUp(row_count_, block_size_) * panel_count, [&](size_t index) {
     const size_t row = index / panel_count * block_size_;
     const size_t column = index % panel_count * kPanelWidth;
-    const Operand block = source.SliceRows(row, block_size_).SliceColumns(column, kPanelWidth);
-    if (!block.is_transposed()) return PackBlock(row, column, block, &inverses[row]);
-    // A panel of fp32 words is a row-major matrix.
-    Matrix<float> rows(block.GetRowCount(), kPanelWidth);
-    PackPanels(Precision::kFp32, block, reinterpret_cast<uint32_t*>(rows.span().data()), 0);
-    PackBlock(row, column, rows, &inverses[row]);
+    PackBlock(row, column, source.SliceRows(row, block_size_).SliceColumns(column, kPanelWidth),
+              &inverses[row]);
   });
 }
 

@@ -44,8 +44,8 @@ void QuantizeRows(const Operand& source, const float* balance, MatrixView<uint32
 // VPMADDUBSW cannot saturate. That adds 30% to its rounding error (journal/microbatch-passes.md).
 enum class FactorSide { kRight, kTransposedLeft };
 
-// Quantizes each column of `source`, which is not transposed and is at most kMaxInt8BlockSize by
-// kPanelWidth, as one block of a panel. `scales` has kPanelWidth elements.
+// Quantizes each column of `source`, which is at most kMaxInt8BlockSize by kPanelWidth, as one
+// block of a panel. `scales` has kPanelWidth elements. Only a right factor may be transposed.
 void QuantizeColumns(const Operand& source, const float* balance, FactorSide side, uint32_t* panel,
                      float* scales);
 

@@ -4,6 +4,7 @@
 #include "base/error.h"
 #include "kernels/int8_panel.h"
 #include "kernels/prefetch.h"
+#include "kernels/transpose.h"
 
 #define HWY_TARGET_INCLUDE "kernels/int8_quantize.cc"
 #include "kernels/simd.h"
@@ -30,7 +31,7 @@ BlockFactors ComputeBlockFactors(const float* balance, size_t size) {
 
 // Rotates kCount groups, of which the last has `last_size` elements, and returns the largest
 // magnitude in each lane.
-template <size_t kCount, typename T>
+template <bool kLimitsPairs, size_t kCount, typename T>
 HWY_INLINE Int32Vector RotateGroups(const T* source, size_t last_size, const float* factors,
                                     float* rotated) {
   std::array<Group, kCount> groups;
@@ -45,11 +46,7 @@ HWY_INLINE Int32Vector RotateGroups(const T* source, size_t last_size, const flo
   FARPIPE_UNROLL
   for (size_t i = 0; i < kCount; ++i) {
     StoreGroup(groups[i], rotated + i * kGroupSize);
-    FARPIPE_UNROLL
-    for (size_t v = 0; v < kGroupVectorCount; ++v) {
-      const Int32Vector magnitudes = GetMagnitudeBits(groups[i][v]);
-      maxima[i] = v == 0 ? magnitudes : hn::Max(maxima[i], magnitudes);
-    }
+    maxima[i] = FindGroupMaximum<kLimitsPairs>(groups[i]);
     if (i > 0) maxima[i] = hn::Max(maxima[i], maxima[i - 1]);
   }
   return maxima.back();
@@ -57,7 +54,7 @@ HWY_INLINE Int32Vector RotateGroups(const T* source, size_t last_size, const flo
 
 // Returns the largest magnitude in each lane. The row `prefetch_offset` elements later is
 // prefetched: the passes over `rotated` interrupt the stream too often for the hardware to do it.
-template <typename T>
+template <bool kLimitsPairs, typename T>
 HWY_INLINE Int32Vector RotateRow(const T* source, size_t size, const BlockFactors& factors,
                                  size_t prefetch_offset, float* rotated) {
   constexpr size_t kGroupCount = HWY_TARGET == HWY_AVX2 ? 1 : 4;  // As many as the registers hold.
@@ -69,11 +66,12 @@ HWY_INLINE Int32Vector RotateRow(const T* source, size_t size, const BlockFactor
     for (size_t j = 0; j < kStep; j += kCacheLineBytes / sizeof(T)) {
       __builtin_prefetch(source + prefetch_offset + i + j, 0, 2);
     }
-    maximum = hn::Max(maximum,
-                      RotateGroups<kGroupCount>(source + i, kGroupSize, &factors[i], rotated + i));
+    maximum = hn::Max(maximum, RotateGroups<kLimitsPairs, kGroupCount>(source + i, kGroupSize,
+                                                                       &factors[i], rotated + i));
   }
   for (; i < size; i += kGroupSize) {
-    maximum = hn::Max(maximum, RotateGroups<1>(source + i, size - i, &factors[i], rotated + i));
+    maximum = hn::Max(
+        maximum, RotateGroups<kLimitsPairs, 1>(source + i, size - i, &factors[i], rotated + i));
   }
   return maximum;
 }
@@ -98,16 +96,17 @@ HWY_INLINE void DitherGroup(float* values, FloatVector multiplier, const float* 
 }
 
 // Each row is rounded after the rotation of the next, which hides the latency of its scale.
-template <typename T>
-void QuantizeRowsOf(MatrixView<const T> source, const float* balance, MatrixView<uint32_t> words,
-                    float* scales, RowRounding rounding) {
+template <bool kLimitsPairs, typename T>
+void QuantizeRowsOf(MatrixView<const T> source, const float* balance, float bias,
+                    MatrixView<uint32_t> words, float* scales, RowRounding rounding) {
   const size_t size = RoundUp(source.column_count, kGroupSize);
   alignas(64) const BlockFactors factors = ComputeBlockFactors(balance, size);
   alignas(64) std::array<std::array<float, kMaxInt8BlockSize>, 2> rotated;
   const auto rotate_row = [&](size_t row) HWY_ATTR {
     const Quantization quantization = ChooseQuantization(hn::MaxOfLanes(
-        kInt32Tag, RotateRow(source.GetRow(row), source.column_count, factors,
-                             kPrefetchRowCount * source.stride, rotated[row % 2].data())));
+        kInt32Tag,
+        RotateRow<kLimitsPairs>(source.GetRow(row), source.column_count, factors,
+                                kPrefetchRowCount * source.stride, rotated[row % 2].data())));
     scales[row] = hn::GetLane(quantization.scale);
     return quantization.multiplier;
   };
@@ -126,7 +125,7 @@ void QuantizeRowsOf(MatrixView<const T> source, const float* balance, MatrixView
     }
     uint32_t* const row_words = words.GetRow(row);
     for (size_t i = 0; i < size; i += kGroupSize) {
-      QuantizeGroup(values + i, multiplier, kLeftByteBias, row_words + i / kWordBytes);
+      QuantizeGroup(values + i, multiplier, bias, row_words + i / kWordBytes);
     }
   }
 }
@@ -234,33 +233,53 @@ void QuantizeColumnsOf(MatrixView<const T> source, const float* balance, FactorS
   }
 }
 
+// Each row of `source` becomes a column of a right factor. Transposing the words moves a quarter of
+// the bytes of transposing the values.
+void QuantizeTransposedColumns(MatrixView<const float> source, const float* balance,
+                               uint32_t* panel, float* scales) {
+  const size_t depth = ComputeInt8Depth(source.column_count);
+  alignas(64) std::array<uint32_t, kPanelWidth * kMaxInt8BlockSize / kWordBytes> storage;
+  const MatrixView<uint32_t> words{storage.data(), kPanelWidth, depth};
+  QuantizeRowsOf<true>(source, balance, kSignedByteBias, words, scales, RowRounding::kNearest);
+  std::fill(words.GetRow(source.row_count), words.GetRow(kPanelWidth), 0);
+  std::fill(scales + source.row_count, scales + kPanelWidth,
+            hn::GetLane(ChooseQuantization(hn::Zero(kInt32Tag)).scale));
+  farpipe::TransposeWords(LeftWords::ViewRows(words), {panel, depth, kPanelWidth});
+}
+
 }  // namespace
 
 void QuantizeRows(const Operand& source, const float* balance, MatrixView<uint32_t> words,
                   float* scales, RowRounding rounding) {
-  source.is_bf16() ? QuantizeRowsOf(source.GetStorage<Bf16>(), balance, words, scales, rounding)
-                   : QuantizeRowsOf(source.GetStorage<float>(), balance, words, scales, rounding);
+  source.is_bf16() ? QuantizeRowsOf<false>(source.GetStorage<Bf16>(), balance, kLeftByteBias, words,
+                                           scales, rounding)
+                   : QuantizeRowsOf<false>(source.GetStorage<float>(), balance, kLeftByteBias,
+                                           words, scales, rounding);
 }
 
 void QuantizeColumns(const Operand& source, const float* balance, FactorSide side, uint32_t* panel,
                      float* scales) {
+  if (source.is_transposed()) {
+    return QuantizeTransposedColumns(source.GetStorage<float>(), balance, panel, scales);
+  }
   source.is_bf16() ? QuantizeColumnsOf(source.GetStorage<Bf16>(), balance, side, panel, scales)
                    : QuantizeColumnsOf(source.GetStorage<float>(), balance, side, panel, scales);
 }
 
 void ComputeRowSquareSums(const Operand& source, float* sums) {
   const MatrixView<const float> storage = source.GetStorage<float>();
+  const bool is_transposed = source.is_transposed();
   std::fill_n(sums, source.GetRowCount(), 0.0F);
   for (size_t row = 0; row < storage.row_count; ++row) {
     LaneSum sum;
-    for (size_t i = 0; i < storage.column_count; i += kLaneCount) {
-      const size_t count = storage.column_count - i;
+    ForEachVector(storage.column_count, [&](size_t i, size_t count) FARPIPE_KERNEL_LAMBDA {
+      __builtin_prefetch(storage.data + (row + kPrefetchRowCount) * storage.stride + i, 0, 2);
       const FloatVector values = LoadFloats(&storage(row, i), count);
-      source.is_transposed()
+      is_transposed
           ? StoreFloats(hn::MulAdd(values, values, LoadFloats(sums + i, count)), sums + i, count)
           : sum.AddProduct(values, values);
-    }
-    if (!source.is_transposed()) sums[row] = sum.ComputeTotal();
+    });
+    if (!is_transposed) sums[row] = sum.ComputeTotal();
   }
 }
 
@@ -298,7 +317,8 @@ void QuantizeRows(const Operand& source, const float* balance, MatrixView<uint32
 
 void QuantizeColumns(const Operand& source, const float* balance, FactorSide side, uint32_t* panel,
                      float* scales) {
-  FARPIPE_CHECK(!source.is_transposed() && source.GetRowCount() <= kMaxInt8BlockSize);
+  FARPIPE_CHECK(source.GetRowCount() <= kMaxInt8BlockSize);
+  FARPIPE_CHECK(!source.is_transposed() || (side == FactorSide::kRight && !source.is_bf16()));
   FARPIPE_DISPATCH(QuantizeColumns)(source, balance, side, panel, scales);
 }
 

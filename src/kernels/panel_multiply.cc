@@ -5,6 +5,7 @@
 #include "base/error.h"
 #include "kernels/panel.h"
 #include "kernels/prefetch.h"
+#include "kernels/tuning.h"
 
 #define HWY_TARGET_INCLUDE "kernels/panel_multiply.cc"
 #include "kernels/simd.h"
@@ -140,12 +141,6 @@ void MultiplyWords(const PanelProduct& product) {
   }
 }
 
-#if HWY_TARGET != HWY_AVX2
-
-void MultiplyPairs(const PanelProduct& product) { MultiplyWords<Precision::kBf16>(product); }
-
-#else
-
 // Expands `depth` rows of a panel to an fp32 panel, with the odd member of each pair first.
 const uint32_t* ExpandPanel(const uint32_t* pairs, size_t depth, size_t column_count,
                             float* panel) {
@@ -175,9 +170,9 @@ LeftWords ExpandLeft(const LeftWords& left, size_t row_count, size_t depth, floa
   return LeftWords::ViewRows(rows);
 }
 
-// On AVX2, unpacking words inside the tile loop would compete with the multiply-adds for
-// execution ports, so chunks of both factors are expanded to fp32 first.
-void MultiplyPairs(const PanelProduct& product) {
+// Unpacking words inside the tile loop would compete with the multiply-adds for execution ports, so
+// chunks of both factors are expanded to fp32 first.
+void MultiplyExpandedPairs(const PanelProduct& product) {
   constexpr size_t kChunkDepth = 64;
   alignas(64) std::array<float, 2 * kChunkDepth * kPanelWidth> right;
   alignas(64) std::array<float, 2 * kChunkDepth * kMaxPanelProductRowCount> left;
@@ -192,7 +187,16 @@ void MultiplyPairs(const PanelProduct& product) {
   }
 }
 
+void MultiplyPairs(const PanelProduct& product) {
+#if HWY_TARGET != HWY_AVX2
+  // With fewer rows, expanding the panel takes longer than it saves.
+  constexpr size_t kMinExpandedRowCount = 16;
+  if (GetTuning() == Tuning::kAmd || product.output.row_count < kMinExpandedRowCount) {
+    return MultiplyWords<Precision::kBf16>(product);
+  }
 #endif
+  MultiplyExpandedPairs(product);
+}
 
 }  // namespace
 

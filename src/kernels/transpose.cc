@@ -11,14 +11,35 @@
 HWY_BEFORE_NAMESPACE();
 namespace farpipe::HWY_NAMESPACE {
 
+constexpr size_t kLineWordCount = 16;
+
+// Transposes kLineWordCount words of kLaneCount rows. All loads precede the stores, because with
+// strides that are powers of 2 the lines of both evict each other from L1.
+HWY_INLINE void TransposeLines(const LeftWords& source, uint32_t* destination, size_t stride) {
+  std::array<std::array<Uint32Vector, kBlockLaneCount>, kLineWordCount / kBlockLaneCount> vectors;
+  FARPIPE_UNROLL
+  for (size_t i = 0; i < vectors.size(); ++i) {
+    vectors[i] = LoadTransposedWords(source.Advance(0, i * kBlockLaneCount));
+  }
+  FARPIPE_UNROLL
+  for (size_t i = 0; i < kLineWordCount; ++i) {
+    hn::StoreU(vectors[i / kBlockLaneCount][i % kBlockLaneCount], kUint32Tag,
+               destination + i * stride);
+  }
+}
+
 // Goes one cache line of each source row at a time.
 void TransposeWords(LeftWords source, MatrixView<uint32_t> destination) {
-  constexpr size_t kLineWordCount = 16;
   for (size_t first = 0; first < destination.row_count; first += kLineWordCount) {
     const size_t end = std::min(first + kLineWordCount, destination.row_count);
     for (size_t column = 0; column < destination.column_count; column += kLaneCount) {
       const size_t end_column = std::min(column + kLaneCount, destination.column_count);
       size_t row = first;
+      if (end_column - column == kLaneCount && end - first == kLineWordCount) {
+        TransposeLines(source.Advance(column, first), &destination(first, column),
+                       destination.stride);
+        continue;
+      }
       for (; end_column - column == kLaneCount && row + kBlockLaneCount <= end;
            row += kBlockLaneCount) {
         const auto vectors = LoadTransposedWords(source.Advance(column, row));
