@@ -60,6 +60,8 @@ Config LimitSampling(Config config, double max_percent) {
   if (backward == "sampled" && EstimateLossGapPercent(config.definition) > max_percent &&
       config.given_settings.insert("training.backward").second) {
     backward = "exact";
+    if (!config.given_settings.contains("training.product_bits"))
+      SetDefaultProductBits(config.definition);
   }
   return config;
 }

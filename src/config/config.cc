@@ -260,6 +260,9 @@ void ResolveDefinition(Config& config, const RunDefinition* stored) {
   if (stored == nullptr && !config.given_settings.contains("training.backward")) {
     SetDefaultBackward(config.definition);
   }
+  if (stored == nullptr && !config.given_settings.contains("training.product_bits")) {
+    SetDefaultProductBits(config.definition);
+  }
 }
 
 Config ParseConfig(std::string_view text, const std::filesystem::path& base_directory,

@@ -171,6 +171,14 @@ double ComputeMinGapPercent(const RunDefinition& definition) {
   return percent / kMeasuredBoundaryCount;
 }
 
+// Whether the run is as large as those that measured sampling.
+bool IsLargeRun(const RunDefinition& definition) {
+  constexpr int kMinSampledWidth = 256;
+  constexpr int64_t kMinSampledTokensPerStep = 8192;
+  return definition.model.hidden_size >= kMinSampledWidth &&
+         definition.GetTokensPerStep() >= kMinSampledTokensPerStep;
+}
+
 }  // namespace
 
 bool IsSampledBackwardMeasured(const RunDefinition& definition) {
@@ -182,16 +190,21 @@ bool IsSampledBackwardMeasured(const RunDefinition& definition) {
 // (journal/sampled-backward-default.md). The gap of compression shows no trend with the width, so
 // wider models count as the widest measured one.
 void SetDefaultBackward(RunDefinition& definition) {
-  constexpr int kMinSampledWidth = 256;
-  constexpr int64_t kMinSampledTokensPerStep = 8192;
   constexpr double kMaxCompressionGapPercent = 2;
   definition.training.backward = "exact";
-  if (!IsSampledBackwardMeasured(definition) || definition.model.hidden_size < kMinSampledWidth ||
-      definition.GetTokensPerStep() < kMinSampledTokensPerStep) {
-    return;
-  }
+  if (!IsSampledBackwardMeasured(definition) || !IsLargeRun(definition)) return;
   const std::optional<double> percent = EstimateCompressionGapPercent(definition, INT_MAX);
   if (percent && *percent <= kMaxCompressionGapPercent) definition.training.backward = "sampled";
+}
+
+// 7 bits save up to a tenth of the CPU time on AMD CPUs, and add far less variance than sampling.
+// They are off where their loss is unmeasured: with the exact backward pass, in small runs, and
+// with trained weights, whose outliers they may not tolerate (journal/seven-bit-products.md).
+void SetDefaultProductBits(RunDefinition& definition) {
+  const bool is_measured = definition.training.backward == "sampled" &&
+                           IsSampledBackwardMeasured(definition) && IsLargeRun(definition) &&
+                           !definition.starting_point.is_trained;
+  definition.training.product_bits = is_measured ? 7 : 8;
 }
 
 std::optional<double> EstimateLossGapPercent(const RunDefinition& definition) {

@@ -14,6 +14,8 @@ bool IsSampledBackwardMeasured(const RunDefinition& definition);
 // of the 3% limit (journal/sampled-backward-default.md). `definition` is valid, and has all other
 // defaults.
 void SetDefaultBackward(RunDefinition& definition);
+// Sets training.product_bits, which follows training.backward.
+void SetDefaultProductBits(RunDefinition& definition);
 
 // Estimates by how many percent compression and sampling raise the validation loss, from the runs
 // of docs/benchmarks.md. Returns nothing for a ratio or settings that those runs do not cover.

@@ -213,28 +213,30 @@ StageShape RunDefinition::GetStageShape(Stage stage) const {
   const auto get_mask_token = [&](int token) {
     return training.mask_documents && token >= 0 ? std::optional<uint32_t>(token) : std::nullopt;
   };
-  return {.vocab_size = static_cast<size_t>(model.vocab_size),
-          .hidden_size = static_cast<size_t>(model.hidden_size),
-          .intermediate_size = static_cast<size_t>(model.intermediate_size),
-          .head_count = static_cast<size_t>(model.num_attention_heads),
-          .key_value_head_count = static_cast<size_t>(model.GetKeyValueHeadCount()),
-          .head_size = static_cast<size_t>(model.GetHeadSize()),
-          .has_qk_norm = model.qk_norm,
-          .has_qkv_bias = model.qkv_bias || model.attention_bias,
-          .has_output_bias = model.attention_bias,
-          .rope_theta = model.rope_theta,
-          .rope_scaling = model.rope_scaling,
-          .norm_epsilon = model.rms_norm_eps,
-          .z_loss = training.z_loss,
-          .document_end_token = get_mask_token(training.end_of_document_token),
-          .document_start_token = get_mask_token(training.start_of_document_token),
-          .sequence_length = static_cast<size_t>(training.sequence_length),
-          .first_layer = std::accumulate(model.layers_per_stage.begin(), layer_count, size_t{0}),
-          .layer_count = static_cast<size_t>(*layer_count),
-          .has_embedding = stage.value() == 0,
-          .has_head = stage.value() == GetStageCount() - 1,
-          .number_format = GetNumberFormat(),
-          .is_backward_sampled = training.backward == "sampled"};
+  return {
+      .vocab_size = static_cast<size_t>(model.vocab_size),
+      .hidden_size = static_cast<size_t>(model.hidden_size),
+      .intermediate_size = static_cast<size_t>(model.intermediate_size),
+      .head_count = static_cast<size_t>(model.num_attention_heads),
+      .key_value_head_count = static_cast<size_t>(model.GetKeyValueHeadCount()),
+      .head_size = static_cast<size_t>(model.GetHeadSize()),
+      .has_qk_norm = model.qk_norm,
+      .has_qkv_bias = model.qkv_bias || model.attention_bias,
+      .has_output_bias = model.attention_bias,
+      .rope_theta = model.rope_theta,
+      .rope_scaling = model.rope_scaling,
+      .norm_epsilon = model.rms_norm_eps,
+      .z_loss = training.z_loss,
+      .document_end_token = get_mask_token(training.end_of_document_token),
+      .document_start_token = get_mask_token(training.start_of_document_token),
+      .sequence_length = static_cast<size_t>(training.sequence_length),
+      .first_layer = std::accumulate(model.layers_per_stage.begin(), layer_count, size_t{0}),
+      .layer_count = static_cast<size_t>(*layer_count),
+      .has_embedding = stage.value() == 0,
+      .has_head = stage.value() == GetStageCount() - 1,
+      .number_format = GetNumberFormat(),
+      .is_backward_sampled = training.backward == "sampled",
+      .has_int7_products = GetNumberFormat() == NumberFormat::kInt8 && training.product_bits == 7};
 }
 
 void SetDefaultPrecision(RunDefinition& definition) {

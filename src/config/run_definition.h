@@ -73,6 +73,8 @@ struct TrainingSettings {
   int int8_version = kInt8Version;  // Only stored for "int8".
   // "exact", or "sampled": the gradients of attention and of the logits are unbiased estimates.
   std::string backward = "exact";
+  // 8, or 7: most products of "int8" have factors of 7 bits, which AMD CPUs multiply faster.
+  int product_bits = 8;
   // The weight of logsumexp(logits)^2 in the objective, which keeps the logits of long runs from
   // drifting. It is off because short runs gain nothing; 1e-4 is usual. See
   // journal/architectures.md.

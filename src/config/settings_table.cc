@@ -115,6 +115,7 @@ std::vector<Setting> ListSettings(RunDefinition& definition) {
        .field = &training.backward,
        .choices = {"sampled", "exact"},
        .legacy_value = "\"exact\""},
+      {"training.product_bits", &training.product_bits, 7, 8, {}, "8"},
       {"training.skip_batches", &training.skip_batches, 1, 1e9, {}, "[]"},
 
       {.name = "optimizer.name", .field = &optimizer.name, .choices = {"muon", "adamw"}},

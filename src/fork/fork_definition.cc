@@ -170,9 +170,10 @@ RunRecord CreateFork(const RunHistory& history, const RunCommit& commit, ForkCha
     if (inherited.optimizer.name != "adamw") inherited.training.precision = "bf16";
     ResolveDefinition(config, &inherited);
   }
-  // Sampling is the default of Muon in int8 only.
+  // Sampling and 7 bits are the defaults of Muon in int8 only.
   if (IsSampledBackwardMeasured(base_definition) && !IsSampledBackwardMeasured(config.definition)) {
     inherited.training.backward = "exact";
+    inherited.training.product_bits = 8;
     ResolveDefinition(config, &inherited);
   }
   // Subspaces cannot be added to a trained model, but a standard model's boundaries can compress.

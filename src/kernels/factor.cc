@@ -5,6 +5,13 @@
 #include "kernels/rms_norm.h"
 
 namespace farpipe {
+namespace {
+
+Int8Range GetRange(NumberFormat format) {
+  return format == NumberFormat::kInt7 ? Int8Range::kNarrow : Int8Range::kFull;
+}
+
+}  // namespace
 
 Operand GainedRows::ApplyGain() {
   if (gain_.empty()) return rows_;
@@ -19,8 +26,8 @@ const Int8Rows& GainedRows::Quantize(const Int8Panels& right) {
 
 PackedFactor::PackedFactor(NumberFormat format, const Operand& source, ThreadPool& pool,
                            const LeftQuantization& left) {
-  if (format == NumberFormat::kInt8) {
-    matrix_.emplace<Int8Panels>(source, pool, left);
+  if (format != NumberFormat::kBf16) {
+    matrix_.emplace<Int8Panels>(source, pool, left, GetRange(format));
   } else {
     matrix_.emplace<PackedMatrix>(source, pool);
   }
@@ -28,8 +35,8 @@ PackedFactor::PackedFactor(NumberFormat format, const Operand& source, ThreadPoo
 
 PackedFactor::PackedFactor(NumberFormat format, size_t row_count, size_t column_count,
                            size_t block_size, FactorSide side) {
-  if (format == NumberFormat::kInt8) {
-    matrix_.emplace<Int8Panels>(row_count, column_count, block_size, side);
+  if (format != NumberFormat::kBf16) {
+    matrix_.emplace<Int8Panels>(row_count, column_count, block_size, side, GetRange(format));
   } else {
     matrix_.emplace<PackedMatrix>(row_count, column_count);
   }
@@ -37,8 +44,8 @@ PackedFactor::PackedFactor(NumberFormat format, size_t row_count, size_t column_
 
 size_t PackedFactor::ComputeSizeBytes(NumberFormat format, size_t row_count, size_t column_count,
                                       size_t block_size) {
-  return format == NumberFormat::kInt8
-             ? Int8Panels::ComputeSizeBytes(row_count, column_count, block_size)
+  return format != NumberFormat::kBf16
+             ? Int8Panels::ComputeSizeBytes(row_count, column_count, block_size, GetRange(format))
              : PackedMatrix::ComputeSizeBytes(row_count, column_count);
 }
 

@@ -151,16 +151,30 @@ HWY_INLINE Int32Vector GetMagnitudeBits(FloatVector values) {
   return hn::BitCast(kInt32Tag, values) & hn::Set(kInt32Tag, 0x7fffffff);
 }
 
-// Returns the largest magnitude in each lane that the scale of a rotated group must cover. With
-// kLimitsPairs, that includes the sums of bytes 0 and 1, and of bytes 2 and 3, of each word.
-template <bool kLimitsPairs>
+// What a scale must cover besides each value: nothing, or the sums that kernels/int8_panel.h names
+// for a right factor of each Int8Range.
+enum class SumLimit { kNone, kPairs, kHalves };
+
+// With kHalves, the sum of the magnitudes of half a group counts as a value this many times
+// smaller. Rounding adds at most 1/2 to each of them.
+inline constexpr int kHalfSumDivisor = 8;
+static_assert(kHalfSumDivisor * kMaxNarrowValue + kGroupSize / 4 <= kMaxNarrowHalfSum);
+
+// Returns the largest magnitude in each lane that the scale of a rotated group must cover.
+template <SumLimit kLimit>
 HWY_INLINE Int32Vector FindGroupMaximum(const Group& group) {
   Int32Vector maximum = GetMagnitudeBits(group[0]);
   FARPIPE_UNROLL
   for (size_t v = 0; v < kGroupVectorCount; ++v) {
     if (v > 0) maximum = hn::Max(maximum, GetMagnitudeBits(group[v]));
-    if (kLimitsPairs && v / kWordVectorCount % 2 == 0) {
+    if (kLimit == SumLimit::kPairs && v / kWordVectorCount % 2 == 0) {
       maximum = hn::Max(maximum, GetMagnitudeBits(group[v] + group[v + kWordVectorCount]));
+    }
+    if (kLimit == SumLimit::kHalves && v % (kGroupVectorCount / 2) == 0) {
+      LaneSum sum;
+      FARPIPE_UNROLL
+      for (size_t i = 0; i < kGroupVectorCount / 2; ++i) sum.Add(hn::Abs(group[v + i]));
+      maximum = hn::Max(maximum, GetMagnitudeBits(Broadcast(sum.ComputeTotal() / kHalfSumDivisor)));
     }
   }
   return maximum;

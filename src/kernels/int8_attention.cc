@@ -37,7 +37,9 @@ void QuantizeHeadRows(MatrixView<const Bf16> rows, uint32_t* words, std::span<fl
           __builtin_prefetch(later_row + kCacheLineBytes, 0, 2);
           StoreGroup(groups[i], &rotated[column * kLaneCount + (row + i) * kGroupSize]);
           int32_t* const row_maxima = &maxima[(row + i) * kLaneCount];
-          Int32Vector maximum = FindGroupMaximum<kRole == FactorRole::kRight>(groups[i]);
+          Int32Vector maximum = FindGroupMaximum < kRole == FactorRole::kRight
+                                    ? SumLimit::kPairs
+                                    : SumLimit::kNone > (groups[i]);
           if (column > 0) maximum = hn::Max(maximum, hn::Load(kInt32Tag, row_maxima));
           hn::Store(maximum, kInt32Tag, row_maxima);
         }

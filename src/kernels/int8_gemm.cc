@@ -21,8 +21,9 @@ size_t CountScalesPerPanel(size_t row_count, size_t block_size) {
   return DivideRoundingUp(row_count, block_size) * kPanelWidth;
 }
 
-size_t CountWordsPerPanel(size_t row_count, size_t block_size) {
-  return ComputeInt8Depth(row_count) * kPanelWidth + 2 * CountScalesPerPanel(row_count, block_size);
+size_t CountWordsPerPanel(size_t row_count, size_t block_size, Int8Range range) {
+  return ComputeInt8Depth(row_count) * kPanelWidth +
+         (range == Int8Range::kNarrow ? 3 : 2) * CountScalesPerPanel(row_count, block_size);
 }
 
 // `left` has one entry for each `row_stride` rows of `output`, whose first column is
@@ -42,6 +43,17 @@ void MultiplyBlock(std::span<const LeftRows> left, size_t row_stride,
     const size_t next_first = first + chunk_depth < depth ? first + chunk_depth : 0;
     if (short_sum_rows == nullptr)
       prefetch_chunk(next_first * kWordBytes, chunk_depth * kWordBytes);
+    const size_t first_block = first / block_depth;
+    // Copies of one chunk at a time stay in L2.
+    std::vector<WinogradRows> winograd_rows;
+    if (left.front().terms == nullptr &&
+        WinogradRows::IsFaster(right.range(), output.column_count)) {
+      for (size_t index = 0; index < left.size(); ++index) {
+        winograd_rows.emplace_back(left[index].SliceBlocks(first_block, block_depth),
+                                   output.SliceRows(index * row_stride, row_stride).row_count,
+                                   std::min(chunk_depth, depth - first), block_depth);
+      }
+    }
     for (size_t offset = 0; offset < output.column_count; offset += kPanelWidth) {
       const size_t column = first_column + offset;
       // After the last chunk of the last panel, the next call usually computes the next columns.
@@ -52,20 +64,25 @@ void MultiplyBlock(std::span<const LeftRows> left, size_t row_stride,
           right.GetWords(is_repeated ? first_column : column + kPanelWidth) +
           (is_last ? next_first : first) * kPanelWidth;
       for (size_t index = 0; index < left.size(); ++index) {
-        const Int8PanelProduct product{
-            left[index].words,
-            right.GetWords(column),
-            depth,
+        const LeftRows rows = winograd_rows.empty()
+                                  ? left[index].SliceBlocks(first_block, block_depth)
+                                  : winograd_rows[index].rows();
+        const Int8PanelProduct chunk{
+            rows.words,
+            right.GetWords(column) + first * kPanelWidth,
+            std::min(chunk_depth, depth - first),
             block_depth,
-            left[index].scales,
-            left[index].scale_stride,
-            right.GetScales(column),
-            right.GetOffsets(column),
+            rows.scales,
+            rows.scale_stride,
+            right.GetScales(column) + first_block * kPanelWidth,
+            right.GetOffsets(column) + first_block * kPanelWidth,
             output.SliceRows(index * row_stride, row_stride).SliceColumns(offset, kPanelWidth),
-            mode == OutputMode::kAccumulate,
-            next_panel};
-        const Int8PanelProduct chunk = product.SliceBlocks(first / block_depth, chunk_depth);
-        short_sum_rows != nullptr ? short_sum_rows->MultiplyPanel(first / block_depth, chunk)
+            mode == OutputMode::kAccumulate || first > 0,
+            next_panel,
+            right.range(),
+            rows.terms,
+            rows.terms != nullptr ? right.GetTerms(column) + first_block * kPanelWidth : nullptr};
+        short_sum_rows != nullptr ? short_sum_rows->MultiplyPanel(first_block, chunk)
                                   : MultiplyInt8Panel(chunk);
       }
     }
@@ -101,17 +118,20 @@ std::vector<float> ComputeBalance(std::span<const Operand> factors, ThreadPool& 
 
 }  // namespace
 
-Int8Panels::Int8Panels(size_t row_count, size_t column_count, size_t block_size, FactorSide side)
+Int8Panels::Int8Panels(size_t row_count, size_t column_count, size_t block_size, FactorSide side,
+                       Int8Range range)
     : row_count_(row_count),
       column_count_(column_count),
       block_size_(block_size),
       side_(side),
-      panel_size_(CountWordsPerPanel(row_count, block_size)),
+      range_(range),
+      panel_size_(CountWordsPerPanel(row_count, block_size, range)),
       storage_(DivideRoundingUp(column_count, kPanelWidth) * panel_size_) {}
 
-Int8Panels::Int8Panels(const Operand& source, ThreadPool& pool, const LeftQuantization& left)
+Int8Panels::Int8Panels(const Operand& source, ThreadPool& pool, const LeftQuantization& left,
+                       Int8Range range)
     : Int8Panels(source.GetRowCount(), source.GetColumnCount(), kMaxInt8BlockSize,
-                 FactorSide::kRight) {
+                 FactorSide::kRight, range) {
   const std::span<const Operand> factors =
       left.shared_factors.empty() ? std::span(&source, 1) : std::span(left.shared_factors);
   balance_ = left.is_balanced ? ComputeBalance(factors, pool)
@@ -160,15 +180,19 @@ void Int8Panels::PackBlock(size_t row, size_t column, const Operand& source, con
   const size_t first_scale = row / block_size_ * kPanelWidth;
   uint32_t* const words = const_cast<uint32_t*>(GetWords(column)) + row / kWordBytes * kPanelWidth;
   QuantizeColumns(source, balance, side_, words,
-                  const_cast<float*>(GetScales(column)) + first_scale);
+                  const_cast<float*>(GetScales(column)) + first_scale, range_);
   if (side_ == FactorSide::kTransposedLeft) return;
   ComputeColumnOffsets(words, ComputeInt8Depth(source.GetRowCount()),
                        const_cast<int32_t*>(GetOffsets(column)) + first_scale);
+  if (range_ == Int8Range::kFull) return;
+  ComputeColumnTerms(words, ComputeInt8Depth(source.GetRowCount()),
+                     const_cast<int32_t*>(GetTerms(column)) + first_scale);
 }
 
-size_t Int8Panels::ComputeSizeBytes(size_t row_count, size_t column_count, size_t block_size) {
-  return DivideRoundingUp(column_count, kPanelWidth) * CountWordsPerPanel(row_count, block_size) *
-         kWordBytes;
+size_t Int8Panels::ComputeSizeBytes(size_t row_count, size_t column_count, size_t block_size,
+                                    Int8Range range) {
+  return DivideRoundingUp(column_count, kPanelWidth) *
+         CountWordsPerPanel(row_count, block_size, range) * kWordBytes;
 }
 
 const float* Int8Panels::GetScales(size_t column) const {
@@ -181,6 +205,10 @@ const int32_t* Int8Panels::GetOffsets(size_t column) const {
                                           CountScalesPerPanel(row_count_, block_size_));
 }
 
+const int32_t* Int8Panels::GetTerms(size_t column) const {
+  return GetOffsets(column) + CountScalesPerPanel(row_count_, block_size_);
+}
+
 Int8Rows::Int8Rows(const Operand& rows, std::span<const float> gain, const Int8Panels& right)
     : right_(&right),
       words_(rows.GetRowCount(), ComputeInt8Depth(rows.GetColumnCount())),
@@ -191,12 +219,18 @@ Int8Rows::Int8Rows(const Operand& rows, std::span<const float> gain, const Int8P
   for (size_t first = 0; first < rows.GetColumnCount(); first += kMaxInt8BlockSize) {
     QuantizeRows(rows.SliceColumns(first, kMaxInt8BlockSize), &multipliers[first],
                  words_.view().SliceColumns(first / kWordBytes, kMaxInt8BlockSize / kWordBytes),
-                 scales_.view().GetRow(first / kMaxInt8BlockSize), right.left_rounding());
+                 scales_.view().GetRow(first / kMaxInt8BlockSize), right.left_rounding(),
+                 right.range());
   }
-  if (ShortSumRows::IsFaster(words_.row_count(), right.column_count())) {
+  if (right.range() == Int8Range::kFull &&
+      ShortSumRows::IsFaster(words_.row_count(), right.column_count())) {
     const LeftRows left = ViewRows();
     short_sum_rows_.emplace(std::span(&left, 1), words_.row_count(), words_.row_count(),
                             words_.column_count(), kMaxInt8BlockSize / kWordBytes);
+  }
+  if (WinogradRows::IsFaster(right.range(), right.column_count())) {
+    winograd_rows_.emplace(ViewRows(), words_.row_count(), words_.column_count(),
+                           kMaxInt8BlockSize / kWordBytes);
   }
 }
 
@@ -205,7 +239,7 @@ LeftRows Int8Rows::ViewRows() const {
 }
 
 bool Int8Rows::IsQuantizedFor(const Int8Panels& right) const {
-  return right.left_rounding() == right_->left_rounding() &&
+  return right.range() == right_->range() && right.left_rounding() == right_->left_rounding() &&
          std::ranges::equal(right.balance(), right_->balance());
 }
 
@@ -213,7 +247,7 @@ void Int8Rows::Multiply(const Int8Panels& right, size_t first_column, MatrixView
                         OutputMode mode) const {
   FARPIPE_CHECK(output.row_count == words_.row_count());
   FARPIPE_CHECK(first_column + output.column_count <= right.column_count());
-  const LeftRows rows = ViewRows();
+  const LeftRows rows = winograd_rows_ ? winograd_rows_->rows() : ViewRows();
   MultiplyBlock({&rows, 1}, output.row_count, short_sum_rows_ ? &*short_sum_rows_ : nullptr, right,
                 first_column, output, mode, [](size_t /*first*/, size_t /*count*/) {});
 }
@@ -232,6 +266,7 @@ void MultiplyTransposedRows(const Int8Panels& left, const Int8Panels& right, siz
                             MatrixView<float> output) {
   FARPIPE_CHECK(left.side() == FactorSide::kTransposedLeft && right.side() == FactorSide::kRight);
   FARPIPE_CHECK(left.row_count() == right.row_count() && left.block_size() == right.block_size());
+  FARPIPE_CHECK(left.range() == right.range());
   FARPIPE_CHECK(first_row % kPanelWidth == 0 &&
                 first_row + output.row_count <= left.column_count());
   FARPIPE_CHECK(output.column_count == right.column_count() && right.row_count() > 0);
@@ -241,7 +276,7 @@ void MultiplyTransposedRows(const Int8Panels& left, const Int8Panels& right, siz
         {LeftWords::ViewTransposedPanel(left.GetWords(row)), left.GetScales(row), kPanelWidth});
   }
   std::optional<ShortSumRows> short_sum_rows;
-  if (output.row_count <= kMaxPanelProductRowCount &&
+  if (right.range() == Int8Range::kFull && output.row_count <= kMaxPanelProductRowCount &&
       ShortSumRows::IsFaster(output.row_count, output.column_count)) {
     short_sum_rows.emplace(panels, kPanelWidth, output.row_count,
                            ComputeInt8Depth(left.row_count()), left.block_size() / kWordBytes);

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "kernels/gemm.h"
+#include "kernels/int7_winograd.h"
 #include "kernels/int8_panel.h"
 #include "kernels/int8_short_sums.h"
 
@@ -27,10 +28,12 @@ class Int8Panels {
   // its relative norm, and the matching column of a left factor is multiplied by it. Without that,
   // a large channel with small weights, or the reverse, would set the rounding error of all
   // channels.
-  Int8Panels(const Operand& source, ThreadPool& pool, const LeftQuantization& left = {});
+  Int8Panels(const Operand& source, ThreadPool& pool, const LeftQuantization& left = {},
+             Int8Range range = Int8Range::kFull);
   // Uninitialized until PackRows has covered every row. `block_size` is a multiple of kGroupSize,
   // and at most kMaxInt8BlockSize.
-  Int8Panels(size_t row_count, size_t column_count, size_t block_size, FactorSide side);
+  Int8Panels(size_t row_count, size_t column_count, size_t block_size, FactorSide side,
+             Int8Range range = Int8Range::kFull);
 
   // Sets whole blocks of rows of whole panels, with each column multiplied by its `gain` unless
   // that is empty. Thread-safe for disjoint parts. Requires flush-to-zero.
@@ -43,10 +46,12 @@ class Int8Panels {
   size_t column_count() const { return column_count_; }
   size_t block_size() const { return block_size_; }
   FactorSide side() const { return side_; }
+  Int8Range range() const { return range_; }  // Also of the factors that it is multiplied by.
   // The multipliers of a left factor's columns, padded to whole groups.
   std::span<const float> balance() const { return balance_; }
   RowRounding left_rounding() const { return left_rounding_; }
-  static size_t ComputeSizeBytes(size_t row_count, size_t column_count, size_t block_size);
+  static size_t ComputeSizeBytes(size_t row_count, size_t column_count, size_t block_size,
+                                 Int8Range range = Int8Range::kFull);
 
   // Of the panel that starts at `column`.
   const uint32_t* GetWords(size_t column) const {
@@ -54,6 +59,7 @@ class Int8Panels {
   }
   const float* GetScales(size_t column) const;
   const int32_t* GetOffsets(size_t column) const;
+  const int32_t* GetTerms(size_t column) const;  // Only with Int8Range::kNarrow.
 
  private:
   // `source` is one block of one panel.
@@ -63,7 +69,8 @@ class Int8Panels {
   size_t column_count_;
   size_t block_size_;
   FactorSide side_;
-  size_t panel_size_;  // In words: the values, then the scales, then the offsets.
+  Int8Range range_;
+  size_t panel_size_;  // In words: the values, then the scales, the offsets and the terms.
   Buffer<uint32_t> storage_;
   std::vector<float> balance_;
   RowRounding left_rounding_ = RowRounding::kNearest;
@@ -90,6 +97,7 @@ class Int8Rows {
   Matrix<uint32_t> words_;
   Matrix<float> scales_;  // [block, row]
   std::optional<ShortSumRows> short_sum_rows_;
+  std::optional<WinogradRows> winograd_rows_;
 };
 
 // output[m, n] = left[m, k] * right[k, n], for any positive k. `left` is not transposed.

@@ -4,6 +4,8 @@
 #include <utility>
 
 #include "base/error.h"
+#include "kernels/int7_short_sums.h"
+#include "kernels/int7_winograd.h"
 #include "kernels/int8_panel.h"
 #include "kernels/prefetch.h"
 
@@ -246,7 +248,13 @@ void MultiplyStrip(Int8PanelProduct product, size_t column, Prefetches& prefetch
     std::fill_n(padded.data(), output.row_count * kTileWidth, 0.0F);
     if (product.accumulate) CopyMatrix<float>(output, product.output);
   }
-  MultiplyAllTiles<kFormat>(product, prefetches, std::make_index_sequence<kMaxTileRowCount>());
+  if (product.row_terms != nullptr) {
+    MultiplyWinogradStrip(product, prefetches.next_panel);
+  } else if (HWY_TARGET == HWY_AVX2 && product.range == Int8Range::kNarrow) {
+    MultiplyNarrowStrip(product, prefetches.next_panel);
+  } else {
+    MultiplyAllTiles<kFormat>(product, prefetches, std::make_index_sequence<kMaxTileRowCount>());
+  }
   _mm256_zeroupper();  // The compiler does not know that the assembly uses whole registers.
   if (output.column_count < kTileWidth) CopyMatrix<float>(product.output, output);
 }
@@ -281,19 +289,6 @@ HWY_AFTER_NAMESPACE();
 
 #if HWY_ONCE
 namespace farpipe {
-
-Int8PanelProduct Int8PanelProduct::SliceBlocks(size_t first_block, size_t max_depth) const {
-  const size_t first_depth = first_block * block_depth;
-  Int8PanelProduct slice = *this;
-  slice.left = left.Advance(0, first_depth);
-  slice.panel += first_depth * kPanelWidth;
-  slice.depth = std::min(max_depth, depth - first_depth);
-  slice.row_scales += first_block * row_scale_stride;
-  slice.column_scales += first_block * kPanelWidth;
-  slice.column_offsets += first_block * kPanelWidth;
-  slice.accumulate = accumulate || first_block > 0;
-  return slice;
-}
 
 void MultiplyInt8Panel(const Int8PanelProduct& product) {
   FARPIPE_CHECK(product.output.row_count <= kMaxPanelProductRowCount);

@@ -17,6 +17,15 @@ namespace {
 
 constexpr size_t kPrefetchRowCount = 8;
 
+// How a rounded value becomes a byte.
+struct ByteFormat {
+  ByteFormat(Int8Range range, float byte_bias)
+      : max_integer(range == Int8Range::kNarrow ? kMaxNarrowValue : 127), bias(byte_bias) {}
+
+  float max_integer;
+  float bias;
+};
+
 using BlockFactors = std::array<float, kMaxInt8BlockSize>;
 
 // Returns what a block of `size` elements is multiplied by before the Walsh-Hadamard transform.
@@ -31,7 +40,7 @@ BlockFactors ComputeBlockFactors(const float* balance, size_t size) {
 
 // Rotates kCount groups, of which the last has `last_size` elements, and returns the largest
 // magnitude in each lane.
-template <bool kLimitsPairs, size_t kCount, typename T>
+template <SumLimit kLimit, size_t kCount, typename T>
 HWY_INLINE Int32Vector RotateGroups(const T* source, size_t last_size, const float* factors,
                                     float* rotated) {
   std::array<Group, kCount> groups;
@@ -46,7 +55,7 @@ HWY_INLINE Int32Vector RotateGroups(const T* source, size_t last_size, const flo
   FARPIPE_UNROLL
   for (size_t i = 0; i < kCount; ++i) {
     StoreGroup(groups[i], rotated + i * kGroupSize);
-    maxima[i] = FindGroupMaximum<kLimitsPairs>(groups[i]);
+    maxima[i] = FindGroupMaximum<kLimit>(groups[i]);
     if (i > 0) maxima[i] = hn::Max(maxima[i], maxima[i - 1]);
   }
   return maxima.back();
@@ -54,7 +63,7 @@ HWY_INLINE Int32Vector RotateGroups(const T* source, size_t last_size, const flo
 
 // Returns the largest magnitude in each lane. The row `prefetch_offset` elements later is
 // prefetched: the passes over `rotated` interrupt the stream too often for the hardware to do it.
-template <bool kLimitsPairs, typename T>
+template <SumLimit kLimit, typename T>
 HWY_INLINE Int32Vector RotateRow(const T* source, size_t size, const BlockFactors& factors,
                                  size_t prefetch_offset, float* rotated) {
   constexpr size_t kGroupCount = HWY_TARGET == HWY_AVX2 ? 1 : 4;  // As many as the registers hold.
@@ -66,12 +75,12 @@ HWY_INLINE Int32Vector RotateRow(const T* source, size_t size, const BlockFactor
     for (size_t j = 0; j < kStep; j += kCacheLineBytes / sizeof(T)) {
       __builtin_prefetch(source + prefetch_offset + i + j, 0, 2);
     }
-    maximum = hn::Max(maximum, RotateGroups<kLimitsPairs, kGroupCount>(source + i, kGroupSize,
-                                                                       &factors[i], rotated + i));
+    maximum = hn::Max(maximum, RotateGroups<kLimit, kGroupCount>(source + i, kGroupSize,
+                                                                 &factors[i], rotated + i));
   }
   for (; i < size; i += kGroupSize) {
-    maximum = hn::Max(
-        maximum, RotateGroups<kLimitsPairs, 1>(source + i, size - i, &factors[i], rotated + i));
+    maximum =
+        hn::Max(maximum, RotateGroups<kLimit, 1>(source + i, size - i, &factors[i], rotated + i));
   }
   return maximum;
 }
@@ -96,17 +105,18 @@ HWY_INLINE void DitherGroup(float* values, FloatVector multiplier, const float* 
 }
 
 // Each row is rounded after the rotation of the next, which hides the latency of its scale.
-template <bool kLimitsPairs, typename T>
-void QuantizeRowsOf(MatrixView<const T> source, const float* balance, float bias,
+template <SumLimit kLimit, typename T>
+void QuantizeRowsOf(MatrixView<const T> source, const float* balance, ByteFormat format,
                     MatrixView<uint32_t> words, float* scales, RowRounding rounding) {
   const size_t size = RoundUp(source.column_count, kGroupSize);
   alignas(64) const BlockFactors factors = ComputeBlockFactors(balance, size);
   alignas(64) std::array<std::array<float, kMaxInt8BlockSize>, 2> rotated;
   const auto rotate_row = [&](size_t row) HWY_ATTR {
-    const Quantization quantization = ChooseQuantization(hn::MaxOfLanes(
-        kInt32Tag,
-        RotateRow<kLimitsPairs>(source.GetRow(row), source.column_count, factors,
-                                kPrefetchRowCount * source.stride, rotated[row % 2].data())));
+    const Quantization quantization = ChooseQuantization(
+        hn::MaxOfLanes(kInt32Tag, RotateRow<kLimit>(source.GetRow(row), source.column_count,
+                                                    factors, kPrefetchRowCount * source.stride,
+                                                    rotated[row % 2].data())),
+        format.max_integer);
     scales[row] = hn::GetLane(quantization.scale);
     return quantization.multiplier;
   };
@@ -125,7 +135,7 @@ void QuantizeRowsOf(MatrixView<const T> source, const float* balance, float bias
     }
     uint32_t* const row_words = words.GetRow(row);
     for (size_t i = 0; i < size; i += kGroupSize) {
-      QuantizeGroup(values + i, multiplier, bias, row_words + i / kWordBytes);
+      QuantizeGroup(values + i, multiplier, format.bias, row_words + i / kWordBytes);
     }
   }
 }
@@ -137,7 +147,7 @@ constexpr size_t kStripWidth = 32;
 constexpr size_t kStripVectorCount = kStripWidth / kLaneCount;
 
 // Rotates one group of rows of a strip into `rotated` [kGroupSize][kStripWidth].
-template <bool kLimitsPairs, typename T>
+template <SumLimit kLimit, typename T>
 HWY_INLINE void RotateStripGroup(const T* source, size_t stride, const float* factors,
                                  float* rotated,
                                  std::array<Int32Vector, kStripVectorCount>& maxima) {
@@ -162,6 +172,8 @@ HWY_INLINE void RotateStripGroup(const T* source, size_t stride, const float* fa
       }
     }
   }
+  std::array<std::array<FloatVector, 2>, kStripVectorCount> half_sums;
+  for (auto& sums : half_sums) sums.fill(hn::Zero(kFloatTag));
   for (size_t first = 0; first < kRadix; ++first) {
     FARPIPE_UNROLL
     for (size_t v = 0; v < kStripVectorCount; ++v) {
@@ -175,16 +187,24 @@ HWY_INLINE void RotateStripGroup(const T* source, size_t stride, const float* fa
         StoreFloats(vectors[i], values + i * kRadix * kStripWidth);
         maxima[v] = hn::Max(maxima[v], GetMagnitudeBits(vectors[i]));
         constexpr size_t kPairOffset = kGroupDepth / kRadix;
-        if (kLimitsPairs && (i & kPairOffset) == 0) {
+        if (kLimit == SumLimit::kPairs && (i & kPairOffset) == 0) {
           maxima[v] = hn::Max(maxima[v], GetMagnitudeBits(vectors[i] + vectors[i | kPairOffset]));
         }
+        if (kLimit == SumLimit::kHalves) half_sums[v][2 * i / kRadix] += hn::Abs(vectors[i]);
       }
+    }
+  }
+  if (kLimit != SumLimit::kHalves) return;
+  FARPIPE_UNROLL
+  for (size_t v = 0; v < kStripVectorCount; ++v) {
+    for (const FloatVector sum : half_sums[v]) {
+      maxima[v] = hn::Max(maxima[v], GetMagnitudeBits(sum * Broadcast(1.0F / kHalfSumDivisor)));
     }
   }
 }
 
-template <bool kLimitsPairs, typename T>
-void QuantizeStrip(MatrixView<const T> source, const BlockFactors& factors, float bias,
+template <SumLimit kLimit, typename T>
+void QuantizeStrip(MatrixView<const T> source, const BlockFactors& factors, ByteFormat format,
                    uint32_t* panel, float* scales) {
   alignas(64) std::array<float, kMaxInt8BlockSize * kStripWidth> rotated;
   std::array<Int32Vector, kStripVectorCount> maxima;
@@ -199,71 +219,81 @@ void QuantizeStrip(MatrixView<const T> source, const BlockFactors& factors, floa
     }
     PrefetchRows(MatrixView<uint32_t>{panel + row / kWordBytes * kPanelWidth, kGroupDepth,
                                       kStripWidth, kPanelWidth});
-    RotateStripGroup<kLimitsPairs>(group.data, group.stride, &factors[row],
-                                   &rotated[row * kStripWidth], maxima);
+    RotateStripGroup<kLimit>(group.data, group.stride, &factors[row], &rotated[row * kStripWidth],
+                             maxima);
   }
   const size_t depth_count = ComputeInt8Depth(source.row_count);
   for (size_t v = 0; v < kStripVectorCount; ++v) {
     const size_t column = v * kLaneCount;
-    const Quantization quantization = ChooseQuantization(maxima[v]);
+    const Quantization quantization = ChooseQuantization(maxima[v], format.max_integer);
     StoreFloats(quantization.scale, scales + column);
     for (size_t depth = 0; depth < depth_count; ++depth) {
       const size_t row = depth / kGroupDepth * kGroupSize + depth % kGroupDepth;
       const Uint32Vector words =
           QuantizeWords(&rotated[row * kStripWidth + column], kGroupDepth * kStripWidth,
-                        quantization.multiplier, bias);
+                        quantization.multiplier, format.bias);
       hn::StoreU(words, kUint32Tag, panel + depth * kPanelWidth + column);
     }
   }
 }
 
-template <typename T>
-void QuantizeColumnsOf(MatrixView<const T> source, const float* balance, FactorSide side,
+template <SumLimit kLimit, typename T>
+void QuantizeColumnsOf(MatrixView<const T> source, const float* balance, ByteFormat format,
                        uint32_t* panel, float* scales) {
   const BlockFactors factors = ComputeBlockFactors(balance, source.row_count);
   for (size_t column = 0; column < kPanelWidth; column += kStripWidth) {
-    (side == FactorSide::kRight
-         ? QuantizeStrip<true, T>
-         : QuantizeStrip<false, T>)(source.SliceColumns(std::min(column, source.column_count),
-                                                        kStripWidth),
-                                    factors,
-                                    side == FactorSide::kTransposedLeft ? kLeftByteBias
-                                                                        : kSignedByteBias,
-                                    panel + column, scales + column);
+    QuantizeStrip<kLimit>(source.SliceColumns(std::min(column, source.column_count), kStripWidth),
+                          factors, format, panel + column, scales + column);
   }
 }
 
-// Each row of `source` becomes a column of a right factor. Transposing the words moves a quarter of
-// the bytes of transposing the values.
+// Each row of `source` becomes a column of the panel. Transposing the words moves a quarter of the
+// bytes of transposing the values.
+template <SumLimit kLimit>
 void QuantizeTransposedColumns(MatrixView<const float> source, const float* balance,
-                               uint32_t* panel, float* scales) {
+                               ByteFormat format, uint32_t* panel, float* scales) {
   const size_t depth = ComputeInt8Depth(source.column_count);
   alignas(64) std::array<uint32_t, kPanelWidth * kMaxInt8BlockSize / kWordBytes> storage;
   const MatrixView<uint32_t> words{storage.data(), kPanelWidth, depth};
-  QuantizeRowsOf<true>(source, balance, kSignedByteBias, words, scales, RowRounding::kNearest);
+  QuantizeRowsOf<kLimit>(source, balance, format, words, scales, RowRounding::kNearest);
   std::fill(words.GetRow(source.row_count), words.GetRow(kPanelWidth), 0);
   std::fill(scales + source.row_count, scales + kPanelWidth,
-            hn::GetLane(ChooseQuantization(hn::Zero(kInt32Tag)).scale));
+            hn::GetLane(ChooseQuantization(hn::Zero(kInt32Tag), format.max_integer).scale));
   farpipe::TransposeWords(LeftWords::ViewRows(words), {panel, depth, kPanelWidth});
+}
+
+template <SumLimit kLimit>
+void QuantizePanel(const Operand& source, const float* balance, ByteFormat format, uint32_t* panel,
+                   float* scales) {
+  if (source.is_bf16()) {
+    QuantizeColumnsOf<kLimit>(source.GetStorage<Bf16>(), balance, format, panel, scales);
+  } else if (source.is_transposed()) {
+    QuantizeTransposedColumns<kLimit>(source.GetStorage<float>(), balance, format, panel, scales);
+  } else {
+    QuantizeColumnsOf<kLimit>(source.GetStorage<float>(), balance, format, panel, scales);
+  }
 }
 
 }  // namespace
 
 void QuantizeRows(const Operand& source, const float* balance, MatrixView<uint32_t> words,
-                  float* scales, RowRounding rounding) {
-  source.is_bf16() ? QuantizeRowsOf<false>(source.GetStorage<Bf16>(), balance, kLeftByteBias, words,
-                                           scales, rounding)
-                   : QuantizeRowsOf<false>(source.GetStorage<float>(), balance, kLeftByteBias,
-                                           words, scales, rounding);
+                  float* scales, RowRounding rounding, Int8Range range) {
+  const ByteFormat format(range, kLeftByteBias);
+  source.is_bf16() ? QuantizeRowsOf<SumLimit::kNone>(source.GetStorage<Bf16>(), balance, format,
+                                                     words, scales, rounding)
+                   : QuantizeRowsOf<SumLimit::kNone>(source.GetStorage<float>(), balance, format,
+                                                     words, scales, rounding);
 }
 
 void QuantizeColumns(const Operand& source, const float* balance, FactorSide side, uint32_t* panel,
-                     float* scales) {
-  if (source.is_transposed()) {
-    return QuantizeTransposedColumns(source.GetStorage<float>(), balance, panel, scales);
+                     float* scales, Int8Range range) {
+  if (side == FactorSide::kTransposedLeft) {
+    QuantizePanel<SumLimit::kNone>(source, balance, {range, kLeftByteBias}, panel, scales);
+  } else if (range == Int8Range::kFull) {
+    QuantizePanel<SumLimit::kPairs>(source, balance, {range, kSignedByteBias}, panel, scales);
+  } else {
+    QuantizePanel<SumLimit::kHalves>(source, balance, {range, kSignedByteBias}, panel, scales);
   }
-  source.is_bf16() ? QuantizeColumnsOf(source.GetStorage<Bf16>(), balance, side, panel, scales)
-                   : QuantizeColumnsOf(source.GetStorage<float>(), balance, side, panel, scales);
 }
 
 void ComputeRowSquareSums(const Operand& source, float* sums) {
@@ -301,6 +331,22 @@ void ComputeColumnOffsets(const uint32_t* panel, size_t depth, int32_t* offsets)
   }
 }
 
+void ComputeColumnTerms(const uint32_t* panel, size_t depth, int32_t* terms) {
+  const auto factors = hn::Set(hn::ScalableTag<int16_t>(), -1).raw;
+  for (size_t column = 0; column < kPanelWidth; column += kLaneCount) {
+    Int32Vector sums = hn::Zero(kInt32Tag);
+#pragma GCC unroll 4
+    for (size_t row = 0; row < depth; row += 2) {
+      const uint32_t* const words = panel + row * kPanelWidth + column;
+      const Uint32Vector odd =
+          hn::LoadU(kUint32Tag, words + kPanelWidth) ^ hn::Set(kUint32Tag, kByteSignBits);
+      sums += Int32Vector{FARPIPE_INTRINSIC(madd_epi16)(
+          FARPIPE_INTRINSIC(maddubs_epi16)(odd.raw, hn::LoadU(kUint32Tag, words).raw), factors)};
+    }
+    hn::StoreU(sums, kInt32Tag, terms + column);
+  }
+}
+
 }  // namespace farpipe::HWY_NAMESPACE
 HWY_AFTER_NAMESPACE();
 
@@ -308,18 +354,18 @@ HWY_AFTER_NAMESPACE();
 namespace farpipe {
 
 void QuantizeRows(const Operand& source, const float* balance, MatrixView<uint32_t> words,
-                  float* scales, RowRounding rounding) {
+                  float* scales, RowRounding rounding, Int8Range range) {
   FARPIPE_CHECK(!source.is_transposed() && source.GetColumnCount() <= kMaxInt8BlockSize);
   FARPIPE_CHECK(rounding == RowRounding::kNearest ||
                 source.GetRowCount() <= kMaxPanelProductRowCount);
-  FARPIPE_DISPATCH(QuantizeRows)(source, balance, words, scales, rounding);
+  FARPIPE_DISPATCH(QuantizeRows)(source, balance, words, scales, rounding, range);
 }
 
 void QuantizeColumns(const Operand& source, const float* balance, FactorSide side, uint32_t* panel,
-                     float* scales) {
+                     float* scales, Int8Range range) {
   FARPIPE_CHECK(source.GetRowCount() <= kMaxInt8BlockSize);
-  FARPIPE_CHECK(!source.is_transposed() || (side == FactorSide::kRight && !source.is_bf16()));
-  FARPIPE_DISPATCH(QuantizeColumns)(source, balance, side, panel, scales);
+  FARPIPE_CHECK(!source.is_transposed() || !source.is_bf16());
+  FARPIPE_DISPATCH(QuantizeColumns)(source, balance, side, panel, scales, range);
 }
 
 void ComputeRowSquareSums(const Operand& source, float* sums) {
@@ -329,6 +375,10 @@ void ComputeRowSquareSums(const Operand& source, float* sums) {
 
 void ComputeColumnOffsets(const uint32_t* panel, size_t depth, int32_t* offsets) {
   FARPIPE_DISPATCH(ComputeColumnOffsets)(panel, depth, offsets);
+}
+
+void ComputeColumnTerms(const uint32_t* panel, size_t depth, int32_t* terms) {
+  FARPIPE_DISPATCH(ComputeColumnTerms)(panel, depth, terms);
 }
 
 }  // namespace farpipe

@@ -15,13 +15,6 @@
 
 namespace farpipe {
 
-// Rows of a left factor, with the meanings of Int8PanelProduct.
-struct LeftRows {
-  LeftWords words;
-  const float* scales;
-  size_t scale_stride;
-};
-
 // A copy of at most kMaxPanelProductRowCount rows of a left factor, with the norms of their quads.
 class ShortSumRows {
  public:

@@ -22,7 +22,7 @@ ActivationSizes ComputeTensorSizes(const StageShape& shape, const TensorSpec& te
     return ComputeBlockSize(token_count * column_count * element_bytes);
   };
   const auto compute_factor_size = [&](size_t column_count) {
-    return ComputeBlockSize(PackedFactor::ComputeSizeBytes(shape.number_format, token_count,
+    return ComputeBlockSize(PackedFactor::ComputeSizeBytes(shape.GetCoarseFormat(), token_count,
                                                            column_count, kTokenBlockSize));
   };
   const auto compute_norm_sizes = [&](size_t head_count) -> ActivationSizes {

@@ -34,7 +34,7 @@ PerProjection<size_t> ListOutputSizes(const StageShape& shape) {
 }
 
 size_t ComputeFactorSizeBytes(const StageShape& shape, size_t row_count, size_t column_count) {
-  return ComputeBlockSize(PackedFactor::ComputeSizeBytes(shape.number_format, row_count,
+  return ComputeBlockSize(PackedFactor::ComputeSizeBytes(shape.GetCoarseFormat(), row_count,
                                                          column_count, kTokenBlockSize));
 }
 
@@ -69,7 +69,7 @@ Matrix<float> JoinBases(ConstMatrixView<float> decoder, ConstMatrixView<float> a
 
 InputFold::InputFold(const StageShape& shape, const StageParameters& parameters,
                      const InputBases& bases, ThreadPool& pool)
-    : format_(shape.number_format),
+    : format_(shape.GetCoarseFormat()),
       head_size_(shape.head_size),
       rank_(bases.decoder.column_count),
       expansion_(bases.expansion),
@@ -102,10 +102,11 @@ InputFold::InputFold(const StageShape& shape, const StageParameters& parameters,
   }
   for (size_t i = 0; i < kFoldedProjectionCount; ++i) {
     Projection& projection = projections_[i];
-    projection.from_anchors = {format_, anchors.shared_factors[i], pool, anchors};
+    // The forward products have the format of LinearOutput::kHeads.
+    projection.from_anchors = {shape.number_format, anchors.shared_factors[i], pool, anchors};
     projection.to_anchors = {format_, Transpose(anchors.shared_factors[i]), pool};
     if (rank_ == 0) continue;
-    projection.from_codes = {format_, codes.shared_factors[i], pool, codes};
+    projection.from_codes = {shape.number_format, codes.shared_factors[i], pool, codes};
     projection.to_codes = {format_, Transpose(codes.shared_factors[i]), pool};
   }
 }

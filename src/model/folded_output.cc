@@ -11,7 +11,7 @@ constexpr size_t kTaskRowCount = 128;  // Of the weight's gradient.
 
 OutputFold::OutputFold(const StageShape& shape, const StageParameters& parameters,
                        const OutputBases& bases, ThreadPool& pool)
-    : format_(shape.number_format),
+    : format_(shape.GetCoarseFormat()),
       projection_(bases.projection),
       gradient_expansion_(bases.gradient_expansion) {
   const ParameterView& weight = parameters.GetModule(Module::kDown, shape.layer_count - 1).weight;
@@ -24,7 +24,7 @@ OutputFold::OutputFold(const StageShape& shape, const StageParameters& parameter
 
 size_t OutputFold::ComputeSizeBytes(const StageShape& shape, size_t rank) {
   const auto compute_factor_size = [&](size_t row_count, size_t column_count) {
-    return ComputeBlockSize(PackedFactor::ComputeSizeBytes(shape.number_format, row_count,
+    return ComputeBlockSize(PackedFactor::ComputeSizeBytes(shape.GetCoarseFormat(), row_count,
                                                            column_count, kTokenBlockSize));
   };
   return compute_factor_size(rank, shape.intermediate_size) +

@@ -5,7 +5,7 @@ namespace farpipe {
 HeadProjection::HeadProjection(const StageShape& shape, const StageParameters& parameters,
                                size_t layer, Module module, std::optional<Module> norm_module,
                                ThreadPool& pool)
-    : linear_(shape, parameters.GetModule(module, layer), pool),
+    : linear_(shape, parameters.GetModule(module, layer), pool, LinearOutput::kHeads),
       head_size_(shape.head_size),
       head_count_(linear_.GetOutputSize() / head_size_) {
   if (shape.has_qk_norm && norm_module) {

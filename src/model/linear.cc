@@ -26,14 +26,16 @@ LeftQuantization DescribeInput(const ModuleParameters& parameters) {
 }  // namespace
 
 Linear::Linear(const StageShape& shape, const ModuleParameters& parameters, ThreadPool& pool,
-               RowRounding output_gradient_rounding)
-    : format_(shape.number_format),
+               LinearOutput output)
+    : format_(shape.GetCoarseFormat()),
       tensor_index_(parameters.weight.tensor_index),
-      forward_weight_(format_, Transpose(parameters.weight.values), pool,
-                      DescribeInput(parameters)) {
+      forward_weight_(output == LinearOutput::kHidden ? format_ : shape.number_format,
+                      Transpose(parameters.weight.values), pool, DescribeInput(parameters)) {
   if (!shape.is_forward_only) {
-    backward_weight_ = {
-        format_, parameters.weight.values, pool, {.rounding = output_gradient_rounding}};
+    backward_weight_ = output == LinearOutput::kLogits
+                           ? PackedFactor(shape.number_format, parameters.weight.values, pool,
+                                          {.rounding = RowRounding::kDithered})
+                           : PackedFactor(format_, parameters.weight.values, pool);
   }
   if (!parameters.bias) return;
   bias_tensor_index_ = parameters.bias->tensor_index;

@@ -8,12 +8,16 @@
 
 namespace farpipe {
 
+// What a Linear computes. A softmax amplifies the errors of heads and logits, so their forward
+// products never have the coarse format. The gradient of the logits is dithered.
+enum class LinearOutput { kHidden, kHeads, kLogits };
+
 // output = input * transpose(weight) + bias, with the weight [outputs, inputs] packed for both
 // directions. The bias is optional. This class owns the number format of its three products.
 class Linear {
  public:
   Linear(const StageShape& shape, const ModuleParameters& parameters, ThreadPool& pool,
-         RowRounding output_gradient_rounding = RowRounding::kNearest);
+         LinearOutput output = LinearOutput::kHidden);
 
   size_t tensor_index() const { return tensor_index_; }
   size_t GetOutputSize() const { return forward_weight_.GetColumnCount(); }
@@ -38,7 +42,7 @@ class Linear {
   void DeferBiasGradient(const PackedFactor& output_gradient, DeferredGradients& deferred) const;
 
  private:
-  NumberFormat format_;
+  NumberFormat format_;  // Of the weight's gradient.
   size_t tensor_index_;
   PackedFactor forward_weight_;
   PackedFactor backward_weight_;

@@ -22,7 +22,7 @@ StageShape GetProjectionShape(StageShape shape) {
 OutputHead::OutputHead(const StageShape& shape, const StageParameters& parameters, ThreadPool& pool)
     : norm_(parameters.GetModule(Module::kFinalNorm), shape.norm_epsilon),
       projection_(GetProjectionShape(shape), parameters.GetModule(Module::kHead), pool,
-                  RowRounding::kDithered),
+                  LinearOutput::kLogits),
       z_loss_(shape.z_loss) {
   if (!HasSampledLogits(shape)) return;
   const MatrixView<const float> weight = parameters.GetModule(Module::kHead).weight.values;

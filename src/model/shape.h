@@ -42,7 +42,12 @@ struct StageShape {
   // The gradients of attention and of the logits are estimated with TokenBatch::sampling_stream.
   bool is_backward_sampled = false;
   bool is_forward_only = false;  // Halves the packed weights of a model that has no backward pass.
+  bool has_int7_products = false;  // Only with NumberFormat::kInt8.
 
+  // The format of the products that tolerate twice the rounding error of int8.
+  NumberFormat GetCoarseFormat() const {
+    return has_int7_products ? NumberFormat::kInt7 : number_format;
+  }
   size_t GetQuerySize() const { return head_count * head_size; }
   size_t GetKeyValueSize() const { return key_value_head_count * head_size; }
 };

@@ -155,7 +155,7 @@ void StageModel::RunInputGradient(ModelActivations& activations, float loss_scal
   ModelActivations::Contents& kept = *activations.contents_;
   FARPIPE_CHECK(gradient.row_count == kept.token_count);
   FARPIPE_CHECK(gradient.column_count == weights_->shape.hidden_size);
-  DeferredGradients& deferred = kept.deferred.emplace(weights_->shape.number_format);
+  DeferredGradients& deferred = kept.deferred.emplace(weights_->shape.GetCoarseFormat());
   if (weights_->head) {
     weights_->head->RunBackward(std::move(kept.head.value()), loss_scale, gradient, deferred, pool);
   }

@@ -122,6 +122,40 @@ TEST(DefaultBackwardTest, IsSampledWithMuonInInt8IfCompressionLeavesAMargin) {
   EXPECT_EQ(GetBackward({"optimizer.name=adamw", "training.backward=sampled"}), "sampled");
 }
 
+int GetProductBits(const std::vector<std::string>& overrides) {
+  return ParseConfig("model.layers_per_stage = [1, 1, 1, 1, 1, 1, 1, 1]", ".", overrides)
+      .definition.training.product_bits;
+}
+
+TEST(DefaultProductBitsTest, Is7OnlyWhereItsLossWasMeasured) {
+  EXPECT_EQ(GetProductBits({}), 7);
+  for (const char* setting :
+       {"optimizer.name=adamw", "training.precision=bf16", "model.hidden_size=128",
+        "training.microbatches=2", "training.backward=exact", "training.product_bits=8"}) {
+    EXPECT_EQ(GetProductBits({setting}), 8) << setting;
+    EXPECT_EQ(GetProductBits({"training.backward=sampled", setting}), 8) << setting;
+  }
+  EXPECT_EQ(GetProductBits({"training.backward=exact", "training.product_bits=7"}), 7);
+  RunDefinition trained = ParseConfig("", ".", {}).definition;
+  ASSERT_EQ(trained.training.product_bits, 7);
+  trained.starting_point.is_trained = true;
+  SetDefaultProductBits(trained);
+  EXPECT_EQ(trained.training.product_bits, 8);
+}
+
+TEST(DefaultProductBitsTest, StoredRunKeepsItsBitsAndOmits8) {
+  for (const int bits : {7, 8}) {
+    const std::vector<std::string> lines = ListDefinition(
+        ParseConfig("", ".", {"training.product_bits=" + std::to_string(bits)}).definition);
+    EXPECT_THAT(lines,
+                testing::Contains(testing::HasSubstr("product_bits")).Times(bits == 7 ? 1 : 0));
+    const RunDefinition stored = ParseDefinition(lines);
+    Config config;
+    ResolveDefinition(config, &stored);
+    EXPECT_EQ(config.definition.training.product_bits, bits);
+  }
+}
+
 TEST(DefaultBackwardTest, StoredRunKeepsItsBackwardPass) {
   for (const char* backward : {"exact", "sampled"}) {
     const RunDefinition stored = ParseDefinition(ListDefinition(

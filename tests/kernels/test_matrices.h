@@ -5,6 +5,7 @@
 #include <cmath>
 #include <optional>
 #include <string>
+#include <utility>
 
 #include "base/digest.h"
 #include "kernels/bf16.h"
@@ -12,6 +13,7 @@
 #include "kernels/matrix.h"
 #include "kernels/random_matrix.h"
 #include "kernels/thread_pool.h"
+#include "kernels/tuning.h"
 
 namespace farpipe {
 
@@ -35,13 +37,16 @@ double ComputeRelativeError(const Actual& actual, const Expected& expected) {
   return std::sqrt(error / norm);
 }
 
-// Calls `run(pool)` for every available instruction set with 1 and 3 threads, and expects every
-// call to return the same digest.
+// Calls `run(pool)` for every available instruction set with 1 and 3 threads and both tunings, and
+// expects every call to return the same digest.
 template <typename Function>
 void ExpectSameBitsEverywhere(const Function& run) {
   std::optional<Digest> first;
-  for (const int thread_count : {1, 3}) {
+  for (const auto& [thread_count, tuning] :
+       {std::pair{1, Tuning::kIntel}, {1, Tuning::kAmd}, {3, GetTuning()}}) {
     ThreadPool pool(thread_count);
+    const ScopedTuning scoped_tuning(tuning);
+    SCOPED_TRACE(tuning == Tuning::kAmd ? "AMD" : "Intel");
     for (const Isa isa : ListAvailableIsas()) {
       SCOPED_TRACE(std::string(GetIsaName(isa)) + ", threads " + std::to_string(thread_count));
       const ScopedIsa scoped_isa(isa);

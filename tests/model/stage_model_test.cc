@@ -191,6 +191,34 @@ std::vector<Case> ListFeatureCases() {
 INSTANTIATE_TEST_SUITE_P(Features, StageModelTest,
                          testing::Combine(testing::ValuesIn(ListFeatureCases()), ListFormats()));
 
+// Doubling the rounding error of some products at most doubles that of the results.
+TEST(Int7ModelTest, HasAtMostTwiceTheErrorOfInt8WithSameBitsEverywhere) {
+  StageShape shape = SetFormat(CreateShape(132, 2, 70, 1, false, true), NumberFormat::kInt8);
+  shape.has_qkv_bias = shape.has_output_bias = true;
+  const RandomStage stage(shape, 2);
+  ThreadPool serial_pool;
+  const ReferenceResult expected = RunReferenceModel(
+      shape, stage.parameters, stage.batch, stage.input.span(), stage.output_gradient.span());
+  const auto measure_errors = [&] {
+    StageResult actual = RunStage(shape, stage, serial_pool);
+    std::vector errors = {ComputeRelativeError(actual.output.span(), expected.output)};
+    for (size_t i = 0; i < actual.parameter_gradients.size(); ++i) {
+      for (float& value : actual.parameter_gradients[i]) value /= kLossScale;
+      errors.push_back(
+          ComputeRelativeError(actual.parameter_gradients[i], expected.parameter_gradients[i]));
+    }
+    return errors;
+  };
+  const std::vector<double> int8_errors = measure_errors();
+  shape.has_int7_products = true;
+  const std::vector<double> int7_errors = measure_errors();
+  EXPECT_NE(int7_errors, int8_errors);
+  for (size_t i = 0; i < int7_errors.size(); ++i)
+    EXPECT_LT(int7_errors[i], 2 * int8_errors[i]) << i;
+  ExpectSameBitsEverywhere(
+      [&](ThreadPool& pool) { return RunStage(shape, stage, pool).ComputeResultDigest(); });
+}
+
 class WholeModelTest : public testing::TestWithParam<NumberFormat> {
  protected:
   const StageShape shape_ = SetFormat(CreateShape(16, 2, 70, 1, true, true), GetParam());

@@ -6,6 +6,7 @@
 
 #include "kernels/block_cache.h"
 #include "kernels/isa.h"
+#include "kernels/tuning.h"
 #include "stage/memory_sizes.h"
 #include "stage/state_conversion.h"
 #include "support/step_total.h"
@@ -53,11 +54,12 @@ Tensors ComputeTotals(const std::vector<StageEngine>& engines,
   return tensors;
 }
 
-// The same from the pipeline's states, without compression.fold_bases.
+// The same from the pipeline's states, without compression.fold_bases and with 8-bit products.
 Tensors ComputeUnfoldedTotals(const RunInputs& inputs, const LocalPipeline& pipeline) {
   ThreadPool pool;
   const auto definition = std::make_shared<RunDefinition>(*inputs.definition);
   definition->compression.fold_bases = false;
+  definition->training.product_bits = 8;
   std::vector<StageEngine> engines;
   std::vector<StatePtr> states;
   for (const StageEngine& folded : pipeline.engines()) {
@@ -95,7 +97,8 @@ INSTANTIATE_TEST_SUITE_P(
         Overrides{"compression.boundary.0={ratio=1}", "compression.anchor_rank=140"},
         Overrides{"compression.boundary.1={ratio=1}"},
         Overrides{"compression.boundary.0={rank=100,bits=6}"},
-        Overrides{"compression.boundary.1={rank=100,bits=6}"}));
+        Overrides{"compression.boundary.1={rank=100,bits=6}"},
+        Overrides{"training.product_bits=7"}));
 
 // The two paths round their messages differently, which is most of the tolerance.
 TEST_P(FoldVariantTest, EverySumMatchesThatOfTheUnfoldedPath) {
@@ -122,13 +125,16 @@ TEST_P(FoldVariantTest, DigestsDependOnNeitherThreadsNorInstructionSet) {
     const ScopedIsa scoped_isa(isa);
     EXPECT_EQ(ComputeReferenceCommits(inputs, 5), expected) << GetIsaName(isa);
   }
+  const ScopedTuning other_tuning(GetTuning() == Tuning::kAmd ? Tuning::kIntel : Tuning::kAmd);
+  EXPECT_EQ(ComputeReferenceCommits(inputs, 1), expected);
 }
 
 // The block cache does not count blocks below 32 KiB, so the model is wide enough to have few.
-TEST(StageFoldsTest, MemoryStaysWithinItsEstimates) {
+void ExpectMemoryWithinItsEstimates(int product_bits) {
   const RunInputs inputs =
       CreateFoldedRun({"model={hidden_size=512,intermediate_size=640,layers_per_stage=[1,1,1]}",
-                       "training.sequence_length=512", "compression.rank=192"});
+                       "training.sequence_length=512", "compression.rank=192",
+                       fmt::format("training.product_bits={}", product_bits)});
   const LocalPipeline pipeline(inputs, 1);
   const std::vector<StageEngine>& engines = pipeline.engines();
   ThreadPool pool;
@@ -164,6 +170,12 @@ TEST(StageFoldsTest, MemoryStaysWithinItsEstimates) {
     EXPECT_LE(size_bytes, engine.GetActivationSizeBytes()) << stage;
     EXPECT_GT(size_bytes, engine.GetActivationSizeBytes() * 3 / 4) << stage;
   }
+}
+
+TEST(StageFoldsTest, MemoryStaysWithinItsEstimates) { ExpectMemoryWithinItsEstimates(8); }
+
+TEST(StageFoldsTest, MemoryOf7BitProductsStaysWithinItsEstimates) {
+  ExpectMemoryWithinItsEstimates(7);
 }
 
 // The limit of a term's values falls with the microbatch count, and this decoder has values of 1.
