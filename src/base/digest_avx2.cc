@@ -3,6 +3,8 @@
 #include "base/digest_avx2.h"
 
 #define XXH_INLINE_ALL
+// The default of 384 bytes hashes data in memory a fifth slower.
+#define XXH_PREFETCH_DIST 2048
 #include <xxhash.h>
 
 namespace farpipe {

@@ -18,15 +18,18 @@ namespace farpipe::HWY_NAMESPACE {
 // Rows are padded with zeros to a multiple of this many logical lanes.
 constexpr size_t kDotLaneCount = 32;
 
-HWY_INLINE double ComputeDot(const double* left, const double* right, size_t size) {
-  constexpr hn::ScalableTag<double> kTag;
-  constexpr size_t kWidth = kLaneCount / 2;
+constexpr hn::ScalableTag<double> kTag;
+constexpr size_t kWidth = kLaneCount / 2;
+
+// load_right(index) returns one vector of the right factor.
+template <typename LoadRight>
+HWY_INLINE double ComputeDotWith(const double* left, const LoadRight& load_right, size_t size) {
   std::array<hn::Vec<decltype(kTag)>, kDotLaneCount / kWidth> sums;
   sums.fill(hn::Zero(kTag));
   for (size_t i = 0; i < size; i += kDotLaneCount) {
     for (size_t j = 0; j < sums.size(); ++j) {
-      sums[j] = hn::MulAdd(hn::LoadU(kTag, left + i + j * kWidth),
-                           hn::LoadU(kTag, right + i + j * kWidth), sums[j]);
+      sums[j] =
+          hn::MulAdd(hn::LoadU(kTag, left + i + j * kWidth), load_right(i + j * kWidth), sums[j]);
     }
   }
   for (size_t half = sums.size() / 2; half > 0; half /= 2) {
@@ -40,13 +43,36 @@ HWY_INLINE double ComputeDot(const double* left, const double* right, size_t siz
   return lanes[0];
 }
 
-// Subtracts from `vector` its component along each row of `basis`, in order.
-void RemoveComponents(ConstMatrixView<double> basis, double* vector) {
-  for (size_t row = 0; row < basis.row_count; ++row) {
-    const double* axis = basis.GetRow(row);
-    const double component = ComputeDot(axis, vector, basis.column_count);
-    for (size_t i = 0; i < basis.column_count; ++i) {
-      vector[i] = std::fma(-component, axis[i], vector[i]);
+HWY_INLINE double ComputeDot(const double* left, const double* right, size_t size) {
+  return ComputeDotWith(
+      left, [&](size_t i) FARPIPE_KERNEL_LAMBDA { return hn::LoadU(kTag, right + i); }, size);
+}
+
+// Subtracts from each row of `vectors` its component along each row of `basis`, in order. One pass
+// subtracts a component and computes the next, and several vectors take turns to hide its latency.
+void RemoveComponents(ConstMatrixView<double> basis, MatrixView<double> vectors) {
+  constexpr size_t kBatchSize = 4;
+  const size_t size = basis.column_count;
+  for (size_t first = 0; basis.row_count > 0 && first < vectors.row_count; first += kBatchSize) {
+    const MatrixView<double> batch = vectors.SliceRows(first, kBatchSize);
+    std::array<double, kBatchSize> components;
+    for (size_t index = 0; index < batch.row_count; ++index) {
+      components[index] = ComputeDot(basis.data, batch.GetRow(index), size);
+    }
+    for (size_t row = 0; row < basis.row_count; ++row) {
+      const double* const axis = basis.GetRow(row);
+      const double* const next_axis = basis.GetRow(std::min(row + 1, basis.row_count - 1));
+      for (size_t index = 0; index < batch.row_count; ++index) {
+        double* const vector = batch.GetRow(index);
+        const auto component = hn::Set(kTag, components[index]);
+        const auto subtract_component = [&](size_t i) FARPIPE_KERNEL_LAMBDA {
+          const auto values =
+              hn::NegMulAdd(component, hn::LoadU(kTag, axis + i), hn::LoadU(kTag, vector + i));
+          hn::StoreU(values, kTag, vector + i);
+          return values;
+        };
+        components[index] = ComputeDotWith(next_axis, subtract_component, size);
+      }
     }
   }
 }
@@ -54,7 +80,7 @@ void RemoveComponents(ConstMatrixView<double> basis, double* vector) {
 void OrthonormalizePanel(MatrixView<double> panel) {
   for (size_t row = 0; row < panel.row_count; ++row) {
     double* vector = panel.GetRow(row);
-    RemoveComponents(panel.SliceRows(0, row), vector);
+    RemoveComponents(panel.SliceRows(0, row), panel.SliceRows(row, 1));
     const double scale = 1 / std::sqrt(ComputeDot(vector, vector, panel.column_count));
     for (size_t i = 0; i < panel.column_count; ++i) vector[i] *= scale;
   }
@@ -127,9 +153,8 @@ void OrthonormalizeColumns(MatrixView<float> matrix, ThreadPool& pool) {
     FARPIPE_DISPATCH(OrthonormalizePanel)(panel);
     const size_t next = first + panel.row_count;
     pool.ParallelForRanges(matrix.column_count - next, 32, [&](size_t begin, size_t end) {
-      for (size_t i = begin; i < end; ++i) {
-        FARPIPE_DISPATCH(RemoveComponents)(panel, &vectors(next + i, 0));
-      }
+      FARPIPE_DISPATCH(RemoveComponents)
+      (panel, vectors.view().SliceRows(next + begin, end - begin));
     });
     for (size_t row = 0; row < matrix.row_count; ++row) {
       for (size_t i = first; i < next; ++i) matrix(row, i) = static_cast<float>(vectors(i, row));
