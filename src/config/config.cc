@@ -160,6 +160,10 @@ Config ParseSettings(std::string_view text, const std::filesystem::path& base_di
 }
 
 void InheritSettings(Config& config, RunDefinition stored) {
+  if (config.given_settings.contains("training.update_delay") &&
+      config.definition.training.update_delay > 0) {
+    stored.training.delayed_microbatches = 0;
+  }
   for (const auto& entry : stored.compression.boundaries) {
     config.definition.compression.boundaries.try_emplace(entry.first);
   }

@@ -17,6 +17,8 @@ namespace {
 
 constexpr double kLimitPercent = 3;
 constexpr double kSampledBackwardPercent = 0.3;
+constexpr double kPartialDelayPercent = 0.5;
+constexpr double kMaxDelayedLearningRate = 0.04;
 constexpr double kMeasuredBoundaryCount = 7;
 constexpr int kMinMeasuredWidth = 64;
 constexpr int kMaxFittedWidth = 576;
@@ -207,13 +209,21 @@ void SetDefaultProductBits(RunDefinition& definition) {
   definition.training.product_bits = is_measured ? 7 : 8;
 }
 
+bool IsPartialDelayMeasured(const RunDefinition& definition) {
+  return definition.optimizer.name == "muon" &&
+         definition.optimizer.learning_rate <= kMaxDelayedLearningRate &&
+         2 * definition.training.delayed_microbatches <= definition.training.microbatches;
+}
+
 std::optional<double> EstimateLossGapPercent(const RunDefinition& definition) {
   const std::optional<double> percent =
       EstimateCompressionGapPercent(definition, kMaxMeasuredWidth);
   const bool is_sampled = definition.training.backward != "exact";
   if (!percent || (is_sampled && !IsSampledBackwardMeasured(definition))) return std::nullopt;
+  if (definition.HasPartialDelay() && !IsPartialDelayMeasured(definition)) return std::nullopt;
   return std::max(*percent + (is_sampled ? kSampledBackwardPercent : 0),
-                  ComputeMinGapPercent(definition));
+                  ComputeMinGapPercent(definition)) +
+         (definition.HasPartialDelay() ? kPartialDelayPercent : 0);
 }
 
 std::string DescribeLossRisk(const RunDefinition& definition) {
@@ -231,6 +241,15 @@ std::string DescribeLossRisk(const RunDefinition& definition) {
         "Muon in int8. The validation loss may end more than {:g}% above that of exact, "
         "uncompressed training.",
         kLimitPercent);
+  }
+  if (definition.HasPartialDelay() && !IsPartialDelayMeasured(definition)) {
+    return fmt::format(
+        "Notice: the runs in docs/benchmarks.md cover training.delayed_microbatches only with "
+        "Muon, "
+        "optimizer.learning_rate up to {:g} and at most half of training.microbatches. The "
+        "validation loss may end more than {:g}% above that of synchronous, "
+        "uncompressed training.",
+        kMaxDelayedLearningRate, kLimitPercent);
   }
   const std::optional<double> percent = EstimateLossGapPercent(definition);
   if (!percent) {

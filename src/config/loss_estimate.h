@@ -17,8 +17,12 @@ void SetDefaultBackward(RunDefinition& definition);
 // Sets training.product_bits, which follows training.backward.
 void SetDefaultProductBits(RunDefinition& definition);
 
-// Estimates by how many percent compression and sampling raise the validation loss, from the runs
-// of docs/benchmarks.md. Returns nothing for a ratio or settings that those runs do not cover.
+// Whether those runs cover training.delayed_microbatches with this optimizer and step size.
+bool IsPartialDelayMeasured(const RunDefinition& definition);
+
+// Estimates by how many percent compression, sampling and delayed microbatches raise the validation
+// loss, from the runs of docs/benchmarks.md. Returns nothing for a ratio or settings that those
+// runs do not cover.
 std::optional<double> EstimateLossGapPercent(const RunDefinition& definition);
 
 // Returns the notice for the start of a run whose loss may be more than 3% above that of

@@ -163,6 +163,10 @@ RunRecord CreateFork(const RunHistory& history, const RunCommit& commit, ForkCha
   }
   inherited.origin.fork.ranks = ListSubspaceRanks(*parent);
   ResolveDefinition(config, &inherited);
+  if (IsPartialDelayMeasured(base_definition) && !IsPartialDelayMeasured(config.definition)) {
+    inherited.training.delayed_microbatches = 0;
+    ResolveDefinition(config, &inherited);
+  }
   if (config.definition.optimizer.name == "adamw") {
     inherited.origin.fork.moment_reset_step =
         parent->optimizer.name == "adamw" ? parent->origin.fork.moment_reset_step : step.value();

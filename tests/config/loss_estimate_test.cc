@@ -103,6 +103,17 @@ TEST(LossEstimateTest, IncludesSamplingWhereItWasMeasured) {
   }
 }
 
+TEST(LossEstimateTest, IncludesDelayedMicrobatchesWhereTheyWereMeasured) {
+  EXPECT_GT(EstimateGap({"training.delayed_microbatches=32"}),
+            EstimateGap({"training.delayed_microbatches=0"}));
+  for (const char* setting :
+       {"optimizer.name=adamw", "optimizer.learning_rate=0.05", "training.microbatches=63"}) {
+    EXPECT_FALSE(EstimateGap({"training.delayed_microbatches=32", setting})) << setting;
+    EXPECT_THAT(DescribeRisk({"training.delayed_microbatches=32", setting}),
+                testing::HasSubstr("training.delayed_microbatches"));
+  }
+}
+
 std::string GetBackward(const std::vector<std::string>& overrides) {
   return ParseConfig("model.layers_per_stage = [1, 1, 1, 1, 1, 1, 1, 1]", ".", overrides)
       .definition.training.backward;

@@ -1,6 +1,7 @@
 """The model, its boundaries and the optimizers in fp64 PyTorch, written from the documentation.
 
-It has no stages, microbatches or messages: autograd differentiates one loss over the whole step.
+It has no stages or messages: autograd differentiates one loss over the whole step, or over each
+microbatch if their weights differ.
 """
 
 import itertools
@@ -100,6 +101,58 @@ def compute_loss_and_gradients(settings, weights, tokens):
     return loss.item(), {name: value.grad for name, value in weights.items() if value.requires_grad}
 
 
+def get_stage(settings, name):
+    layers_per_stage = settings["model.layers_per_stage"]
+    if name.startswith("anchors."):
+        return int(name.split(".")[1])
+    if name.startswith("model.layers."):
+        layer = int(name.split(".")[2])
+        return sum(layer >= end for end in itertools.accumulate(layers_per_stage))
+    return 0 if "embed_tokens" in name else len(layers_per_stage) - 1
+
+
+def select_weights(settings, history, microbatch):
+    """The weights of one microbatch with training.delayed_microbatches."""
+    current, previous, earlier = (history[max(0, len(history) - age)] for age in (1, 2, 3))
+    last_stage = len(settings["model.layers_per_stage"]) - 1
+    weights = dict(current)
+    for name in weights:
+        if name.startswith("projectors."):
+            weights[name] = previous[name]
+        elif microbatch < (settings["training.delayed_microbatches"]
+                           * (1 - get_stage(settings, name) / last_stage)**2):
+            weights[name] = 2 * previous[name] - earlier[name]
+    return weights
+
+
+def split_folded_gradients(settings, used, current, gradients):
+    """A stage's first layer has the gradient of weight * gain, which the current factors split."""
+    for layer in itertools.accumulate([0, *settings["model.layers_per_stage"][:-1]]):
+        gain = f"model.layers.{layer}.input_layernorm.weight"
+        gradients[gain] = 0
+        for name in (f"model.layers.{layer}.self_attn.{kind}_proj.weight" for kind in "qkv"):
+            product_gradient = gradients[name] / used[gain]
+            gradients[name] = product_gradient * current[gain]
+            gradients[gain] += (product_gradient * current[name]).sum(0)
+
+
+def compute_step(settings, history, tokens):
+    """Returns the loss and gradients of the step that follows the states in `history`."""
+    if "training.delayed_microbatches" not in settings:
+        index = max(0, len(history) - 1 - settings["training.update_delay"])
+        return compute_loss_and_gradients(settings, history[index], tokens)
+    losses, terms = [], []
+    for index, rows in enumerate(tokens.split(settings["training.microbatch_size"])):
+        weights = select_weights(settings, history, index)
+        loss, gradients = compute_loss_and_gradients(settings, weights, rows)
+        if settings.get("compression.fold_bases"):
+            split_folded_gradients(settings, weights, history[-1], gradients)
+        losses.append(loss)
+        terms.append(gradients)
+    return sum(losses) / len(losses), {
+        name: sum(term[name] for term in terms) / len(terms) for name in terms[0]}
+
+
 def orthogonalize(matrix, version=1):
     """Muon's Newton-Schulz iteration, applied to the singular values."""
     left, values, right = torch.linalg.svd(matrix / matrix.norm(), full_matrices=False)
@@ -128,15 +181,6 @@ class ReferenceOptimizer:
         self.adam_optimizers = {}
         self.last_updates = {}
         self.last_gradients = {}
-
-    def get_stage(self, name):
-        layers_per_stage = self.settings["model.layers_per_stage"]
-        if name.startswith("anchors."):
-            return int(name.split(".")[1])
-        if name.startswith("model.layers."):
-            layer = int(name.split(".")[2])
-            return sum(layer >= end for end in itertools.accumulate(layers_per_stage))
-        return 0 if "embed_tokens" in name else len(layers_per_stage) - 1
 
     def get_schedule_factor(self):
         step_count = self.settings["training.steps"]
@@ -206,8 +250,8 @@ class ReferenceOptimizer:
         stage_count = len(self.settings["model.layers_per_stage"])
         limit = self.settings["optimizer.clip_norm"] / math.sqrt(stage_count) or math.inf
         for stage in range(stage_count):
-            names = [name for name in gradients
-                     if not name.startswith("projectors.") and self.get_stage(name) == stage]
+            names = [name for name in gradients if not name.startswith("projectors.")
+                     and get_stage(self.settings, name) == stage]
             norm = math.sqrt(sum(gradients[name].square().sum() for name in names))
             for name in names:
                 self.update_parameter(name, gradients[name] * min(1, limit / norm))

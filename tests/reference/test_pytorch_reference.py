@@ -7,7 +7,7 @@ import torch
 
 from dumped_tensors import (FOLDED, PROJECTED, UNCOMPRESSED, collect_gradients, load_tensors,
                             measure_relative_error, run_dump_program)
-from reference_trainer import ReferenceOptimizer, compute_loss_and_gradients
+from reference_trainer import ReferenceOptimizer, compute_step
 
 GRADIENT_TOLERANCES = {"bf16": 0.02, "int8": 0.04}
 # By variant and step: the only int8 gradients above their tolerance. See journal/folded-bases.md.
@@ -22,6 +22,7 @@ VARIANTS = {
     "projected": [*PROJECTED, "optimizer={weight_decay=0.5,clip_norm=0.3}"],
     "projected_adamw": [*PROJECTED, "optimizer={name='adamw',learning_rate=0.003}"],
     "delayed": [*PROJECTED, "training.update_delay=1", "compression.anchor_learning_rate=0.05"],
+    "partly_delayed": [*PROJECTED, "training.delayed_microbatches=4"],
     "llama3": [*UNCOMPRESSED, "model={num_attention_heads=6,num_key_value_heads=2}",
                "model.rope_scaling={factor=8,original_max_position_embeddings=16}",
                "training={mask_documents=true,end_of_document_token=3}"],
@@ -34,6 +35,7 @@ VARIANTS = {
     "folded_answers": [*FOLDED, "training.assistant_only_loss=true"],
     "folded": [*FOLDED, "model.layers_per_stage=[2,1,2,0]"],
     "folded_delayed": [*FOLDED, "training.update_delay=1", "compression.anchor_rank=36"],
+    "folded_partly_delayed": [*FOLDED, "training.delayed_microbatches=2"],
     "folded_qwen2": [*FOLDED, "model={num_key_value_heads=1,qkv_bias=true,rope_theta=10}"],
     "folded_qwen3": [*FOLDED, "model={head_dim=20,qk_norm=true,attention_bias=true}",
                      "training={mask_documents=true,end_of_document_token=3}"],
@@ -54,9 +56,6 @@ class DumpedRun:
         self.tokens = [torch.tensor(step["tokens"]).view(-1, row_size) for step in steps]
         self.gradients = [collect_gradients(self.weights[0], step["gradients"]) for step in steps]
 
-    def get_weights_index(self, step_index):
-        return max(0, step_index - self.settings["training.update_delay"])
-
 
 @pytest.fixture(scope="module", params=itertools.product(VARIANTS, GRADIENT_TOLERANCES),
                 ids="-".join)
@@ -71,8 +70,7 @@ def test_loss_and_every_gradient(dumped_run):
     tolerance = GRADIENT_TOLERANCES[dumped_run.settings.get("training.precision", "bf16")]
     is_int8 = tolerance == GRADIENT_TOLERANCES["int8"]
     for index, tokens in enumerate(dumped_run.tokens):
-        weights = dumped_run.weights[dumped_run.get_weights_index(index)]
-        loss, gradients = compute_loss_and_gradients(dumped_run.settings, weights, tokens)
+        loss, gradients = compute_step(dumped_run.settings, dumped_run.weights[:index + 1], tokens)
         assert dumped_run.losses[index] == pytest.approx(loss, rel=5e-4)
         assert gradients.keys() == dumped_run.gradients[index].keys()
         for name, expected in gradients.items():
@@ -107,8 +105,7 @@ def test_independent_training_has_the_same_losses(dumped_run):
     history = []
     for index, tokens in enumerate(dumped_run.tokens):
         history.append(dict(optimizer.weights))
-        loss, gradients = compute_loss_and_gradients(
-            dumped_run.settings, history[dumped_run.get_weights_index(index)], tokens)
+        loss, gradients = compute_step(dumped_run.settings, history, tokens)
         assert dumped_run.losses[index] == pytest.approx(loss, rel=3e-3), f"step {index + 1}"
         optimizer.apply_gradients(gradients)
     assert dumped_run.losses[-1] < 0.98 * dumped_run.losses[0]

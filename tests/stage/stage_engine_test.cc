@@ -34,7 +34,8 @@ INSTANTIATE_TEST_SUITE_P(
                       Overrides{"compression.fold_bases=true", "training.update_delay=1"},
                       Overrides{"model.layers_per_stage=[2]", "training.microbatches=1"},
                       Overrides{"model.layers_per_stage=[0,2,0]", "compression.quantizer=rvq",
-                                "compression.bits=4"}));
+                                "compression.bits=4"},
+                      Overrides{"compression.fold_bases=true", "training.delayed_microbatches=2"}));
 
 TEST_P(RunVariantTest, DigestsDependOnNeitherThreadsNorInstructionSet) {
   const std::vector<CommitRecord> expected = ComputeReferenceCommits(inputs_, 1);
