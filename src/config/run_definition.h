@@ -66,8 +66,8 @@ struct TrainingSettings {
   // step; turn it on where those dominate the step time. See journal/update-delay.md.
   int update_delay = 0;
   // Instead, overlaps steps by only this many microbatches in the first stage, and by
-  // quadratically fewer in later ones, down to none in the last. They use a prediction of the
-  // latest update. See journal/delayed-microbatches.md.
+  // quadratically fewer in later ones, down to none in the last. They lack the latest update, which
+  // costs far less loss. See journal/delayed-microbatches.md.
   int delayed_microbatches = 0;
   std::string precision = "bf16";   // Of the operands of matrix products: "bf16" or "int8".
   int int8_version = kInt8Version;  // Only stored for "int8".

@@ -52,12 +52,13 @@ void CombineRange(float source_scale, std::span<const float> source, float scale
 }
 
 void ComputeNesterovDirection(std::span<float> values, const ArrayUpdate& moment,
-                              float gradient_scale, float momentum) {
+                              float gradient_scale, float momentum, float nesterov_weight) {
   for (size_t i = 0; i < values.size(); i += kLaneCount) {
     const FloatVector gradient = LoadAt(values, i) * Broadcast(gradient_scale);
     const FloatVector first = hn::MulAdd(Broadcast(momentum), LoadAt(moment.before, i), gradient);
     StoreAt(first, moment.after, i);
-    StoreAt(hn::MulAdd(Broadcast(momentum), first, gradient), values, i);
+    StoreAt(hn::MulAdd(Broadcast(momentum), first, gradient * Broadcast(nesterov_weight)), values,
+            i);
   }
 }
 
@@ -122,8 +123,9 @@ void CombineValues(float source_scale, std::span<const float> source, float scal
 }
 
 void ComputeNesterovDirection(std::span<float> values, const ArrayUpdate& moment,
-                              float gradient_scale, float momentum) {
-  FARPIPE_DISPATCH(ComputeNesterovDirection)(values, moment, gradient_scale, momentum);
+                              float gradient_scale, float momentum, float nesterov_weight) {
+  FARPIPE_DISPATCH(ComputeNesterovDirection)
+  (values, moment, gradient_scale, momentum, nesterov_weight);
 }
 
 void ComputeAdamDirection(std::span<float> values, const ArrayUpdate& first_moment,

@@ -42,9 +42,10 @@ void RoundAndScaleValues(std::span<float> values, std::span<Bf16> rounded, float
 void CombineValues(float source_scale, std::span<const float> source, float scale,
                    std::span<float> values, ThreadPool& pool);
 
-// With g = gradient_scale * values: m' = momentum * m + g, and values = g + momentum * m'.
+// With g = gradient_scale * values: m' = momentum * m + g, and
+// values = nesterov_weight * g + momentum * m'.
 void ComputeNesterovDirection(std::span<float> values, const ArrayUpdate& moment,
-                              float gradient_scale, float momentum);
+                              float gradient_scale, float momentum, float nesterov_weight = 1);
 
 // Updates both moments with the gradient in `values`, and replaces it by Adam's direction.
 void ComputeAdamDirection(std::span<float> values, const ArrayUpdate& first_moment,

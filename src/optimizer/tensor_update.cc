@@ -50,9 +50,10 @@ void ComputeMuonInput(const OptimizerSettings& settings, const TensorUpdate& upd
                       ThreadPool& pool) {
   const size_t size = update.weights.before.size();
   pool.ParallelForRanges(size, kElementRangeSize, [&](size_t begin, size_t end) {
-    ComputeNesterovDirection(
-        GetGradientRange(update, begin, end), update.first_moment.GetRange(begin, end),
-        static_cast<float>(update.gradient_scale), static_cast<float>(settings.momentum));
+    ComputeNesterovDirection(GetGradientRange(update, begin, end),
+                             update.first_moment.GetRange(begin, end),
+                             static_cast<float>(update.gradient_scale),
+                             static_cast<float>(settings.momentum), update.nesterov_weight);
   });
 }
 

@@ -18,6 +18,7 @@ struct TensorUpdate {
   double learning_rate;  // With the schedule applied.
   double weight_decay;
   double gradient_scale;       // From clipping.
+  float nesterov_weight = 1;   // See ComputeNesterovDirection.
   MatrixView<float> gradient;  // Contiguous. Overwritten.
   ArrayUpdate weights;
   ArrayUpdate first_moment;

@@ -20,11 +20,13 @@ enum class Slot : uint8_t {
   kWeights,
   kFirstMoment,
   kSecondMoment,  // With AdamW only.
-  // For the delayed microbatches of the next step: kPredictedWeights of the parent state, or its
-  // kWeights if all microbatches are delayed.
+  // For the delayed microbatches of the next step: kPredictedWeights of the parent state, or else
+  // its kWeights.
   kPreviousWeights,
-  kLastUpdate,        // Only if all microbatches are delayed.
-  kPredictedWeights,  // With a partial delay: for the delayed microbatches of the step after next.
+  kLastUpdate,  // With update_delay only.
+  // For the delayed microbatches of the step after next. With a partial delay and AdamW only:
+  // Muon's updates oscillate, so a prediction raises the loss (journal/delayed-microbatches.md).
+  kPredictedWeights,
 };
 inline constexpr size_t kSlotCount = 6;
 
@@ -52,6 +54,11 @@ struct Parameter {
     const size_t offset = slot_offsets_bytes[static_cast<size_t>(slot)];
     return std::span(reinterpret_cast<Float*>(state_bytes.data() + offset),
                      offset == 0 ? 0 : GetValueCount());
+  }
+  // For a slot of weights. Returns kWeights if the parameter does not have it.
+  std::span<const float> GetWeights(ByteSpan state_bytes, Slot slot) const {
+    const std::span<const float> values = GetSlot(state_bytes, slot);
+    return values.empty() ? GetSlot(state_bytes, Slot::kWeights) : values;
   }
 };
 

@@ -53,7 +53,7 @@ std::vector<std::span<const float>> ListModelValues(const StageContext& context,
                                                     ByteSpan state_bytes, Slot slot) {
   std::vector<std::span<const float>> tensors;
   for (size_t index = 0; index < context.model_tensor_count; ++index) {
-    tensors.push_back(context.parameters[index].GetSlot(state_bytes, slot));
+    tensors.push_back(context.parameters[index].GetWeights(state_bytes, slot));
   }
   return tensors;
 }

@@ -25,6 +25,18 @@ std::span<const float> GetValues(MatrixView<float> tensor) {
   return {tensor.data, tensor.GetRow(tensor.row_count)};
 }
 
+// Only the undelayed microbatches respond to the last update. This weight gives them together the
+// share of Muon's direction that all microbatches have in a synchronous step.
+float ComputeNesterovWeight(const StageContext& context) {
+  const RunDefinition& definition = *context.definition;
+  if (!definition.HasPartialDelay()) return 1;
+  const double delayed_share =
+      std::min(0.5, static_cast<double>(definition.CountDelayedMicrobatches(context.stage)) /
+                        definition.training.microbatches);
+  return static_cast<float>(1 + (1 + definition.optimizer.momentum) * delayed_share /
+                                    (1 - delayed_share));
+}
+
 // Assumes that the next update repeats the last one. `predicted` may be empty.
 void PredictWeights(std::span<const float> before, std::span<const float> after,
                     std::span<float> predicted) {
@@ -133,6 +145,7 @@ TensorUpdate StageUpdate::DescribeTensorUpdate(size_t index) {
           .learning_rate = parameter.peak_learning_rate * schedule_factor_,
           .weight_decay = parameter.weight_decay,
           .gradient_scale = clip_scales_[index],
+          .nesterov_weight = ComputeNesterovWeight(context_),
           .gradient = GetTensor(index),
           .weights = get_array(Slot::kWeights),
           .first_moment = get_array(Slot::kFirstMoment),
@@ -144,7 +157,7 @@ void StageUpdate::FinishParameter(size_t index) {
   const Parameter& parameter = context_.parameters[index];
   const std::span<float> previous_weights = builder_->GetSlot(parameter, Slot::kPreviousWeights);
   std::copy_n(
-      parameter.GetSlot(parent_->bytes.span(), GetDelayedSlot(*context_.definition)).begin(),
+      parameter.GetWeights(parent_->bytes.span(), GetDelayedSlot(*context_.definition)).begin(),
       previous_weights.size(), previous_weights.begin());
   PredictWeights(parameter.GetSlot(parent_->bytes.span(), Slot::kWeights),
                  builder_->GetSlot(parameter, Slot::kWeights),

@@ -12,7 +12,7 @@ void CopyParameter(const Parameter& parameter, const Parameter& source, ByteSpan
     const auto slot = static_cast<Slot>(index);
     std::span<const float> values = source.GetSlot(parent_bytes, slot);
     if (slot == Slot::kPreviousWeights || slot == Slot::kPredictedWeights) {
-      if (values.empty()) values = source.GetSlot(parent_bytes, Slot::kWeights);
+      values = source.GetWeights(parent_bytes, slot);
     } else if (slot != Slot::kWeights && parameter.rule != source.rule) {
       values = {};  // The moments of Muon and AdamW have different scales.
     }

@@ -111,17 +111,26 @@ def get_stage(settings, name):
     return 0 if "embed_tokens" in name else len(layers_per_stage) - 1
 
 
+def uses_muon(settings, name):
+    return name.endswith("_proj.weight") and settings["optimizer.name"] == "muon"
+
+
+def count_delayed_microbatches(settings, name):
+    last_stage = max(1, len(settings["model.layers_per_stage"]) - 1)
+    return math.ceil(settings.get("training.delayed_microbatches", 0)
+                     * (1 - get_stage(settings, name) / last_stage)**2)
+
+
 def select_weights(settings, history, microbatch):
     """The weights of one microbatch with training.delayed_microbatches."""
     current, previous, earlier = (history[max(0, len(history) - age)] for age in (1, 2, 3))
-    last_stage = len(settings["model.layers_per_stage"]) - 1
     weights = dict(current)
     for name in weights:
         if name.startswith("projectors."):
             weights[name] = previous[name]
-        elif microbatch < (settings["training.delayed_microbatches"]
-                           * (1 - get_stage(settings, name) / last_stage)**2):
-            weights[name] = 2 * previous[name] - earlier[name]
+        elif microbatch < count_delayed_microbatches(settings, name):
+            weights[name] = (previous[name] if uses_muon(settings, name)
+                             else 2 * previous[name] - earlier[name])
     return weights
 
 
@@ -207,7 +216,10 @@ class ReferenceOptimizer:
     def compute_muon_update(self, name, gradient, rate, weight_decay):
         momentum = self.settings["optimizer.momentum"]
         self.moments[name] = momentum * self.moments.get(name, 0) + gradient
-        direction = orthogonalize(gradient + momentum * self.moments[name],
+        delayed_share = min(0.5, count_delayed_microbatches(self.settings, name)
+                            / self.settings["training.microbatches"])
+        weight = (1 + momentum) / (1 - delayed_share) - momentum
+        direction = orthogonalize(weight * gradient + momentum * self.moments[name],
                                   self.settings.get("optimizer.newton_schulz_version", 1))
         scale = math.sqrt(max(1, gradient.shape[0] / gradient.shape[1]))
         return rate * (scale * direction + weight_decay * self.weights[name])
@@ -224,10 +236,9 @@ class ReferenceOptimizer:
         return self.weights[name] - parameter
 
     def update_parameter(self, name, gradient):
-        is_hidden_matrix = name.endswith("_proj.weight")
-        uses_muon = is_hidden_matrix and self.settings["optimizer.name"] == "muon"
-        decays = is_hidden_matrix or name == "lm_head.weight" or name.endswith("norm.weight")
-        update = (self.compute_muon_update if uses_muon else self.compute_adamw_update)(
+        decays = name == "lm_head.weight" or name.endswith(("_proj.weight", "norm.weight"))
+        update = (self.compute_muon_update if uses_muon(self.settings, name)
+                  else self.compute_adamw_update)(
             name, gradient, self.get_peak_rate(name) * self.get_schedule_factor(),
             self.settings["optimizer.weight_decay"] * decays)
         correction = self.settings["training.update_delay"] * (

@@ -63,15 +63,17 @@ TEST(DelayedMicrobatchesTest, ResultIsTheSameFromEitherStateAndAfterDecoding) {
   }
 }
 
-TEST(DelayedMicrobatchesTest, LastStageStoresNoPredictedWeights) {
+TEST(DelayedMicrobatchesTest, StateHasOnlyTheWeightsThatItsStageUses) {
   const std::vector<StageEngine> engines =
       CreateEngines(CreateTinyRun({"training.delayed_microbatches=2"}));
   for (const StageEngine& engine : engines) {
     const StageContext& context = engine.context();
-    for (const Slot slot : {Slot::kPreviousWeights, Slot::kPredictedWeights}) {
-      EXPECT_EQ(context.HasSlot(context.parameters.front(), slot), !context.shape.has_head);
+    for (const Parameter& parameter : context.parameters) {
+      EXPECT_EQ(context.HasSlot(parameter, Slot::kPreviousWeights), !context.shape.has_head);
+      EXPECT_EQ(context.HasSlot(parameter, Slot::kPredictedWeights),
+                !context.shape.has_head && parameter.rule == UpdateRule::kAdamW);
+      EXPECT_FALSE(context.HasSlot(parameter, Slot::kLastUpdate));
     }
-    EXPECT_FALSE(context.HasSlot(context.parameters.front(), Slot::kLastUpdate));
   }
 }
 
