@@ -28,13 +28,14 @@ std::span<const float> GetValues(MatrixView<float> tensor) {
 // Only the undelayed microbatches respond to the last update. This weight gives them together the
 // share of Muon's direction that all microbatches have in a synchronous step.
 float ComputeNesterovWeight(const StageContext& context) {
+  constexpr double kCorrectionScale = 1;  // See journal/delayed-microbatches.md.
   const RunDefinition& definition = *context.definition;
   if (!definition.HasPartialDelay()) return 1;
   const double delayed_share =
       std::min(0.5, static_cast<double>(definition.CountDelayedMicrobatches(context.stage)) /
                         definition.training.microbatches);
-  return static_cast<float>(1 + (1 + definition.optimizer.momentum) * delayed_share /
-                                    (1 - delayed_share));
+  return static_cast<float>(1 + kCorrectionScale * (1 + definition.optimizer.momentum) *
+                                    delayed_share / (1 - delayed_share));
 }
 
 // Assumes that the next update repeats the last one. `predicted` may be empty.
