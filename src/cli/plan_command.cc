@@ -54,8 +54,14 @@ Config ProposeWithRatios(const Config& config, double max_ratio, const Config& g
   return ResolveCompressionDefaults(ProposeRatios(placed, max_ratio, cost_model), given);
 }
 
-// Selects the exact backward pass if the default one would exceed `max_percent`.
-Config LimitSampling(Config config, double max_percent) {
+// Selects synchronous steps, and then the exact backward pass, if the defaults would exceed
+// `max_percent`.
+Config LimitDefaultsToGap(Config config, double max_percent) {
+  if (config.definition.HasPartialDelay() &&
+      EstimateLossGapPercent(config.definition) > max_percent &&
+      config.given_settings.insert("training.delayed_microbatches").second) {
+    config.definition.training.delayed_microbatches = 0;
+  }
   std::string& backward = config.definition.training.backward;
   if (backward == "sampled" && EstimateLossGapPercent(config.definition) > max_percent &&
       config.given_settings.insert("training.backward").second) {
@@ -72,20 +78,20 @@ Config ProposeWithinLossGap(const Config& config, double max_percent, const Conf
     Config uniform;
     std::optional<double> uniform_percent;
     try {
-      uniform = LimitSampling(ApplyUniformRatio(config, ratio, given), max_percent);
+      uniform = LimitDefaultsToGap(ApplyUniformRatio(config, ratio, given), max_percent);
       uniform_percent = EstimateLossGapPercent(uniform.definition);
     } catch (const Error&) {
       continue;  // A step has too few tokens for this ratio.
     }
     if (!uniform_percent) continue;
     Config proposal =
-        LimitSampling(ProposeWithRatios(config, ratio, given, cost_model), max_percent);
+        LimitDefaultsToGap(ProposeWithRatios(config, ratio, given, cost_model), max_percent);
     const std::optional<double> percent = EstimateLossGapPercent(proposal.definition);
     if (percent && *percent <= max_percent) return proposal;
     // With trained ranks, the lower ratios have no estimate.
     if (!percent && *uniform_percent <= max_percent) return ProposePlacement(uniform, cost_model);
   }
-  return LimitSampling(ProposeWithRatios(config, 1, given, cost_model), max_percent);
+  return LimitDefaultsToGap(ProposeWithRatios(config, 1, given, cost_model), max_percent);
 }
 
 Config ProposeConfig(const Config& config, const Config& given, const PlanOptions& options,
@@ -106,6 +112,11 @@ std::string FormatProposal(Config given, const Config& proposal, bool has_propos
   if (proposal.given_settings.contains("training.backward")) {
     given.definition.training.backward = proposal.definition.training.backward;
     given.given_settings.insert("training.backward");
+  }
+  if (proposal.given_settings.contains("training.delayed_microbatches")) {
+    given.definition.training.delayed_microbatches =
+        proposal.definition.training.delayed_microbatches;
+    given.given_settings.insert("training.delayed_microbatches");
   }
   if (has_proposed_ratios) {
     CompressionSettings& compression = given.definition.compression;

@@ -260,12 +260,18 @@ void ResolveDefinition(Config& config, const RunDefinition* stored) {
     config.definition.training.validation_microbatches =
         is_inherited ? stored->training.validation_microbatches : 0;
   }
+  const bool selects_delay =
+      stored == nullptr && !config.given_settings.contains("training.delayed_microbatches");
+  if (selects_delay) config.definition.training.delayed_microbatches = 0;
   ValidateDefinition(config.definition);
   if (stored == nullptr && !config.given_settings.contains("training.backward")) {
     SetDefaultBackward(config.definition);
   }
   if (stored == nullptr && !config.given_settings.contains("training.product_bits")) {
     SetDefaultProductBits(config.definition);
+  }
+  if (selects_delay && !config.given_settings.contains("training.update_delay")) {
+    SetDefaultDelayedMicrobatches(config.definition);
   }
 }
 

@@ -10,6 +10,7 @@
 #include <cmath>
 
 #include "config/compression_defaults.h"
+#include "config/method_description.h"
 #include "config/settings_table.h"
 
 namespace farpipe {
@@ -18,6 +19,7 @@ namespace {
 constexpr double kLimitPercent = 3;
 constexpr double kSampledBackwardPercent = 0.3;
 constexpr double kPartialDelayPercent = 0.5;
+constexpr double kMeasuredDelayedShare = 0.5;  // Of a step's microbatches, in the first stage.
 constexpr double kMaxDelayedLearningRate = 0.04;
 constexpr double kMeasuredBoundaryCount = 7;
 constexpr int kMinMeasuredWidth = 64;
@@ -212,7 +214,30 @@ void SetDefaultProductBits(RunDefinition& definition) {
 bool IsPartialDelayMeasured(const RunDefinition& definition) {
   return definition.optimizer.name == "muon" &&
          definition.optimizer.learning_rate <= kMaxDelayedLearningRate &&
-         2 * definition.training.delayed_microbatches <= definition.training.microbatches;
+         definition.training.delayed_microbatches <=
+             kMeasuredDelayedShare * definition.training.microbatches;
+}
+
+// Overlapping steps shorten those of `fenmark` by about a seventh. They are off where the loss is
+// unmeasured or has no margin, where the doubled state is large, and where filling and draining are
+// a small part of a step; turn them on there if workers wait between steps
+// (journal/delayed-microbatches.md).
+void SetDefaultDelayedMicrobatches(RunDefinition& definition) {
+  constexpr int kMinStageCount = 8;
+  constexpr int kMinMicrobatchCount = 16;
+  constexpr int kMaxMicrobatchesPerStage = 16;
+  constexpr double kMaxGapPercent = 2.2;
+  TrainingSettings& training = definition.training;
+  const int stage_count = definition.GetStageCount();
+  if (training.backward != "sampled" || !IsSubspaceModel(definition) ||
+      definition.starting_point.is_trained || definition.model.hidden_size > kMaxFittedWidth ||
+      stage_count < kMinStageCount || training.microbatches < kMinMicrobatchCount ||
+      training.microbatches > kMaxMicrobatchesPerStage * stage_count) {
+    return;
+  }
+  training.delayed_microbatches = static_cast<int>(kMeasuredDelayedShare * training.microbatches);
+  const std::optional<double> percent = EstimateLossGapPercent(definition);
+  if (!percent || *percent > kMaxGapPercent) training.delayed_microbatches = 0;
 }
 
 std::optional<double> EstimateLossGapPercent(const RunDefinition& definition) {

@@ -20,6 +20,10 @@ void SetDefaultProductBits(RunDefinition& definition);
 // Whether those runs cover training.delayed_microbatches with this optimizer and step size.
 bool IsPartialDelayMeasured(const RunDefinition& definition);
 
+// Delays half of the microbatches where that has been measured and can shorten a step. Follows
+// SetDefaultBackward.
+void SetDefaultDelayedMicrobatches(RunDefinition& definition);
+
 // Estimates by how many percent compression, sampling and delayed microbatches raise the validation
 // loss, from the runs of docs/benchmarks.md. Returns nothing for a ratio or settings that those
 // runs do not cover.

@@ -28,6 +28,12 @@ TEST(ConfigTest, TheMainJobsSampleTheirBackwardPass) {
   }
 }
 
+TEST(ConfigTest, OnlyTheSmallMainJobDelaysMicrobatches) {
+  EXPECT_EQ(LoadConfig(kFenmarkPath, {}).definition.training.delayed_microbatches, 32);
+  EXPECT_FALSE(
+      LoadConfig(kSourceDirectory / "configs/fenmark-1300m.toml", {}).definition.HasPartialDelay());
+}
+
 TEST(ConfigTest, ReadsTheMainJob) {
   const Config config = LoadConfig(kFenmarkPath, {});
   EXPECT_EQ(config.definition.GetStageCount(), 8);

@@ -167,6 +167,39 @@ TEST(DefaultProductBitsTest, StoredRunKeepsItsBitsAndOmits8) {
   }
 }
 
+int GetDelayedCount(const std::vector<std::string>& overrides) {
+  return ParseConfig("model.layers_per_stage = [1, 1, 1, 1, 1, 1, 1, 1]", ".", overrides)
+      .definition.training.delayed_microbatches;
+}
+
+TEST(DefaultDelayTest, IsHalfOfAStepWhereItWasMeasuredAndCanPay) {
+  EXPECT_EQ(GetDelayedCount({}), 32);
+  EXPECT_EQ(GetDelayedCount({"training.steps=9"}), 32);
+  EXPECT_EQ(GetDelayedCount({"model.hidden_size=256", "training.microbatches=16"}), 8);
+  EXPECT_EQ(GetDelayedCount({"training.delayed_microbatches=5"}), 5);
+  for (const char* setting :
+       {"optimizer.name=adamw", "optimizer.learning_rate=0.08", "training.precision=bf16",
+        "training.backward=exact", "training.microbatches=8", "training.microbatches=256",
+        "training.update_delay=0", "training.update_delay=1", "training.delayed_microbatches=0",
+        "model.hidden_size=1024", "model.layers_per_stage=[2,2,2,2]",
+        "model.layers_per_stage=[1,1,1,1,1,1,1,1,1,1]", "compression.ratio=1",
+        "compression.ratio=32", "compression.standard_model=true"}) {
+    EXPECT_EQ(GetDelayedCount({setting}), 0) << setting;
+  }
+}
+
+TEST(DefaultDelayTest, StoredRunKeepsItsDelay) {
+  for (const int count : {0, 24}) {
+    const RunDefinition stored = ParseDefinition(
+        ListDefinition(ParseConfig("model.layers_per_stage = [1, 1, 1, 1, 1, 1, 1, 1]", ".",
+                                   {"training.delayed_microbatches=" + std::to_string(count)})
+                           .definition));
+    Config config;
+    ResolveDefinition(config, &stored);
+    EXPECT_EQ(config.definition.training.delayed_microbatches, count);
+  }
+}
+
 TEST(DefaultBackwardTest, StoredRunKeepsItsBackwardPass) {
   for (const char* backward : {"exact", "sampled"}) {
     const RunDefinition stored = ParseDefinition(ListDefinition(

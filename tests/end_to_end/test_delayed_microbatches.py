@@ -1,9 +1,12 @@
-"""Forks of runs with training.delayed_microbatches."""
+"""Forks and plans of runs with training.delayed_microbatches."""
+
+import json
+import tomllib
 
 import pytest
 
 from fork_helpers import ALL_SNAPSHOTS, read_runs, train_commits
-from launched_run import check_success, run_farpipe
+from launched_run import REPOSITORY, check_success, run_farpipe
 from trained_run import UNCOMPRESSED
 
 DELAYED_COUNT = "training.delayed_microbatches"
@@ -48,3 +51,12 @@ def test_layers_move_to_and_from_the_stage_without_predicted_weights(run):
         check_success(run_farpipe("fork", run.directory / "train", "--fork-at", 5, "--output",
                                   run.directory / name, f"--set=model.layers_per_stage={layers}"))
         assert list_training_losses(train_commits(run, name)) == pytest.approx(expected, rel=0.01)
+
+
+@pytest.mark.parametrize("max_percent, expected_count", [(1.7, 0), (2.2, None)])
+def test_plan_gives_up_the_default_delay_before_sampling(tmp_path, max_percent, expected_count):
+    plan = json.loads(check_success(run_farpipe(
+        "plan", REPOSITORY / "configs/fenmark.toml", "--json", "--teraflops", 0.001,
+        "--set=cluster.workers=[{name='a',site='east'}]", "--set=cluster.links=[]",
+        "--max-loss-gap", max_percent, "--output", tmp_path / "plan.toml", is_long=True)).stdout)
+    assert plan["loss_gap_percent"] <= max_percent
