@@ -372,6 +372,8 @@ void KeepFasterPlacement(const Config& input, StageCostModel& cost_model, Config
                          Prediction& prediction) {
   Config candidate = input;
   candidate.definition.compression = proposal.definition.compression;
+  candidate.definition.training = proposal.definition.training;
+  candidate.given_settings = proposal.given_settings;
   candidate.definition.origin = proposal.definition.origin;
   try {
     ValidateCluster(candidate);
