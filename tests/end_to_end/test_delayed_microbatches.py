@@ -53,10 +53,17 @@ def test_layers_move_to_and_from_the_stage_without_predicted_weights(run):
         assert list_training_losses(train_commits(run, name)) == pytest.approx(expected, rel=0.01)
 
 
-@pytest.mark.parametrize("max_percent, expected_count", [(1.7, 0), (2.2, None)])
-def test_plan_gives_up_the_default_delay_before_sampling(tmp_path, max_percent, expected_count):
+@pytest.mark.parametrize("max_percent, expected_settings", [
+    (1.4, {DELAYED_COUNT: 0, "training.backward": "exact"}), (1.7, {DELAYED_COUNT: 0}), (2.2, {})],
+    ids=str)
+def test_plan_gives_up_the_default_delay_before_sampling(tmp_path, max_percent, expected_settings):
+    workers = ",".join(f"{{name='m{stage}',stage={stage},site='east'}}" for stage in range(8))
     plan = json.loads(check_success(run_farpipe(
-        "plan", REPOSITORY / "configs/fenmark.toml", "--json", "--teraflops", 0.001,
-        "--set=cluster.workers=[{name='a',site='east'}]", "--set=cluster.links=[]",
-        "--max-loss-gap", max_percent, "--output", tmp_path / "plan.toml", is_long=True)).stdout)
+        "plan", REPOSITORY / "configs/fenmark.toml", "--json", "--teraflops", 100,
+        "--lan-mbit-per-second", 500, f"--set=cluster={{workers=[{workers}],links=[]}}",
+        "--set=training.microbatches=16", "--max-loss-gap", max_percent,
+        "--output", tmp_path / "plan.toml", is_long=True)).stdout)
     assert plan["loss_gap_percent"] <= max_percent
+    training = tomllib.loads((tmp_path / "plan.toml").read_text())["training"]
+    assert {f"training.{key}": training[key] for key in ("delayed_microbatches", "backward")
+            if key in training} == expected_settings
