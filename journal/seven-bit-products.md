@@ -70,6 +70,11 @@ thread is busy, which no counter on these virtual machines could confirm. Zen 3 
 | That, in passes of one block; of two blocks, whose panel stays in L1 | 0.94, 0.99, 1.03, 1.04; 0.89, 0.96, 1.01, 1.02 | no: within the noise |
 | Those passes into a contiguous copy of the output | 13% slower on Intel; not run on Zen 5 | no |
 
+## Loss at full size
+
+`configs/fenmark.toml` with synchronous steps, seed 1. The validation loss at steps 100, 200, 300 and 400 is 3.4265, 2.3323, 1.9625 and 1.8432 with 7 bits, against
+3.4205, 2.3253, 1.9603 and 1.8422 with 8 bits: +0.05% at the end.
+
 ## The default
 
 7 where the backward pass is sampled by default, since sampling adds far more variance, and `"exact"` is the reference of the loss studies. Runs from trained weights keep 8, because no checkpoint with outliers was tried.

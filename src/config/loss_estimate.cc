@@ -18,7 +18,7 @@ namespace {
 
 constexpr double kLimitPercent = 3;
 constexpr double kSampledBackwardPercent = 0.3;
-constexpr double kPartialDelayPercent = 0.5;
+constexpr double kPartialDelayPercent = 0.3;
 constexpr double kMeasuredDelayedShare = 0.5;  // Of a step's microbatches, in the first stage.
 constexpr double kMaxDelayedLearningRate = 0.04;
 constexpr double kMeasuredBoundaryCount = 7;
@@ -218,7 +218,7 @@ bool IsPartialDelayMeasured(const RunDefinition& definition) {
              kMeasuredDelayedShare * definition.training.microbatches;
 }
 
-// Overlapping steps shorten those of `fenmark` by about a seventh. They are off where the loss is
+// Overlapping steps shorten those of `fenmark` by about 8%. They are off where the loss is
 // unmeasured or has no margin, where the doubled state is large, and where filling and draining are
 // a small part of a step; turn them on there if workers wait between steps
 // (journal/delayed-microbatches.md).
