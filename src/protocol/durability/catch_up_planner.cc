@@ -13,6 +13,13 @@ bool IsAboutToHaveTotal(const StageView& view, const ReplicaView& replica, Step 
   return step > view.agreed_step && view.IsCurrent(replica, step) && !replica.IsLeaving();
 }
 
+// Returns the source of the newest total of `assignment`, which may be null, or an empty name.
+WorkerName GetLastSource(const Assignment* assignment) {
+  return assignment != nullptr && !assignment->reductions.empty()
+             ? assignment->reductions.rbegin()->second.feedback_source
+             : "";
+}
+
 // Whether a worker outside `site` is a current guest of the stage.
 bool HasCurrentGuest(const StageView& view, const std::string& site) {
   return std::ranges::any_of(view.replicas, [&](const ReplicaView& replica) {
@@ -222,9 +229,17 @@ const ReplicaView& CatchUpPlanner::SelectTotalSource(const StageView& view,
     const bool has_parent = earlier->shards.size() == 1 && !earlier->shards.front().parent.empty();
     const ReplicaView* sender =
         view.FindReplica(has_parent ? earlier->shards.front().parent : earlier->feedback_source);
+    // A member of the plan whose site has the total depends on no other site.
+    const auto is_supplied_member = [&] {
+      const std::string& site = sender->worker_info->site;
+      const auto* members = FindOrNull(plan_members_, {site, step});
+      return site != replica.worker_info->site && members != nullptr &&
+             ContainsValue(*members, sender) && IsAboutToHaveTotal(view, *sender, step) &&
+             view.FindTotalHolder(step, *sender->worker_info)->worker_info->site == site;
+    };
     if (sender != nullptr &&
         (sender->inventory->totals.contains(step) || ContainsValue(requesters, sender) ||
-         (replica.is_standby && IsAboutToHaveTotal(view, *sender, step)))) {
+         is_supplied_member() || (replica.is_standby && IsAboutToHaveTotal(view, *sender, step)))) {
       source = sender;
     }
   }
@@ -249,10 +264,8 @@ void CatchUpPlanner::AddTotalSources(const StageView& view, const ReplicaView& r
 
 void CatchUpPlanner::AddNextTotalSources(const StageView& view, const ReplicaView& standby,
                                          Step state_step, Assignment& assignment) const {
-  const Assignment* previous = FindOrNull(previous_assignment_, standby.GetName());
-  const WorkerName previous_source = previous != nullptr && !previous->reductions.empty()
-                                         ? previous->reductions.rbegin()->second.feedback_source
-                                         : "";
+  const WorkerName previous_source =
+      GetLastSource(FindOrNull(previous_assignment_, standby.GetName()));
   const Step last_step = std::min(context_.GetFinalStep(), view.newest_state_step + 2);
   for (Step step = std::max(state_step, view.agreed_step) + 1; step <= last_step; ++step) {
     if (view.totals.contains(step) || standby.inventory->totals.contains(step)) continue;
@@ -261,6 +274,31 @@ void CatchUpPlanner::AddNextTotalSources(const StageView& view, const ReplicaVie
                         replica.GetName() != previous_source, replica.costs.GetTotal());
     };
     const WorkerName& source = std::ranges::min_element(view.replicas, {}, get_rank)->GetName();
+    assignment.reductions[step] = {.shards = {{.parent = source}}, .feedback_source = source};
+  }
+}
+
+void CatchUpPlanner::AddPlanSources(const StageView& view, const ReplicaView& replica,
+                                    Assignment& assignment) {
+  const std::string& site = replica.worker_info->site;
+  const size_t site_index = std::ranges::find(sites_, site) - sites_.begin();
+  const std::string& source_site =
+      sites_[GetRingPredecessor(view.stage, sites_.size(), site_index, 1)];
+  const WorkerName previous_source =
+      GetLastSource(FindOrNull(previous_assignment_, replica.GetName()));
+  for (Step step = view.base_step + 1; step <= view.newest_state_step + 2; ++step) {
+    const auto* members = FindOrNull(plan_members_, {source_site, step});
+    if (members == nullptr || plan_members_.contains({site, step}) || view.totals.contains(step) ||
+        assignment.reductions.contains(step) ||
+        !total_requesters_.try_emplace({site, step}).second) {
+      continue;
+    }
+    // A total takes up to ten times as long on a new connection, so the sender stays.
+    const auto get_rank = [&](const ReplicaView* source) {
+      return std::tuple(source->worker_info->IsSlow(), source->GetName() != previous_source,
+                        source->costs.GetTotal());
+    };
+    const WorkerName& source = std::ranges::min(*members, {}, get_rank)->GetName();
     assignment.reductions[step] = {.shards = {{.parent = source}}, .feedback_source = source};
   }
 }
@@ -294,14 +332,22 @@ Step CatchUpPlanner::AddAssignment(const StageView& view, const ReplicaView& rep
   AddTotalSources(view, replica, *state_step, assignment);
   // Its first segments would leave during the replicas' exchange, and slow that to the link's rate
   // (journal/segmented-update.md).
-  if (replica.is_standby && !HasManySegments(*context_.options.definition, view.stage))
-    AddNextTotalSources(view, replica, *state_step, assignment);
+  if (!HasManySegments(*context_.options.definition, view.stage)) {
+    if (replica.is_standby) {
+      AddNextTotalSources(view, replica, *state_step, assignment);
+    } else if (!assignment.load && *state_step >= view.base_step - 1 &&
+               view.replica_count > context_.options.thresholds.max_small_stage_replicas) {
+      AddPlanSources(view, replica, assignment);
+    }
+  }
   previous_assignment_[replica.GetName()] = {.load = assignment.load,
                                              .reductions = assignment.reductions};
   return *state_step + 1;
 }
 
-void CatchUpPlanner::BeginRound(const StageView& view) {
+void CatchUpPlanner::BeginRound(const StageView& view,
+                                const std::map<WorkerName, Assignment>& assignments) {
+  plan_members_.clear();
   total_requesters_.clear();
   fetching_sites_.clear();
   sites_.clear();
@@ -310,6 +356,11 @@ void CatchUpPlanner::BeginRound(const StageView& view) {
     replicas_.push_back(&replica);
     const std::string& site = replica.worker_info->site;
     if (sites_.empty() || sites_.back() != site) sites_.push_back(site);
+    const Assignment* assignment = FindOrNull(assignments, replica.GetName());
+    if (assignment == nullptr) continue;
+    for (const auto& entry : assignment->reductions) {
+      plan_members_[{site, entry.first}].push_back(&replica);
+    }
   }
   std::stable_partition(replicas_.begin(), replicas_.end(),
                         [](const ReplicaView* replica) { return !replica->worker_info->IsSlow(); });
@@ -334,7 +385,7 @@ void CatchUpPlanner::BeginRound(const StageView& view) {
 
 void CatchUpPlanner::AddAssignments(const StageView& view,
                                     std::map<WorkerName, Assignment>& assignments) {
-  BeginRound(view);
+  BeginRound(view, assignments);
   Step oldest_needed_total = view.base_step + 1;
   for (const ReplicaView* replica : replicas_) {
     Assignment& assignment = assignments[replica->GetName()];

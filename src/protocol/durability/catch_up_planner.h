@@ -52,10 +52,12 @@ class CatchUpPlanner {
   // Subscribes `standby` to the next totals before they exist, which saves two round trips.
   void AddNextTotalSources(const StageView& view, const ReplicaView& standby, Step state_step,
                            Assignment& assignment) const;
+  // Does the same for the first replica of a site without a share, whose copy the commit awaits.
+  void AddPlanSources(const StageView& view, const ReplicaView& replica, Assignment& assignment);
   void CountRestart(const StageView& view, const ReplicaView& replica, const StateSource& load);
   void RecordOverrun(const StageView& view, const ReplicaView& standby,
                      std::optional<Step> state_step);
-  void BeginRound(const StageView& view);
+  void BeginRound(const StageView& view, const std::map<WorkerName, Assignment>& assignments);
   Step AddAssignment(const StageView& view, const ReplicaView& replica, Assignment& assignment);
   std::optional<StateSource> SelectRestart(const StageView& view, const ReplicaView& replica) const;
   // Whether another replica of the site already fetches a state across a link, or from a disk. If
@@ -85,6 +87,8 @@ class CatchUpPlanner {
   // In this round, by site: the replicas that lack each total, and whether one fetches a state.
   std::map<std::pair<std::string, Step>, std::vector<const ReplicaView*>> total_requesters_;
   std::set<std::string> fetching_sites_;
+  // In this round, by site: the replicas of the plan of each step.
+  std::map<std::pair<std::string, Step>, std::vector<const ReplicaView*>> plan_members_;
   std::map<WorkerName, int> restart_counts_;        // Since the replica was last current.
   std::map<WorkerName, GuestFetch> guest_fetches_;  // By receiver, until it has the state.
   std::set<WorkerName> overrun_standbys_;
