@@ -172,6 +172,10 @@ bool HasLargeStage(const ClusterModel& cluster, const Hosting& hosting) {
   return std::ranges::max(CountHosts(cluster, hosting)) > cluster.max_small_stage_host_count;
 }
 
+bool HasManyHosts(const ClusterModel& cluster, const Hosting& hosting) {
+  return std::ranges::max(CountHosts(cluster, hosting)) > cluster.max_unbatched_host_count;
+}
+
 void ConcentrateShares(const ClusterModel& cluster, const Hosting& hosting,
                        MicrobatchCounts& counts) {
   if (!HasLargeStage(cluster, hosting)) return;

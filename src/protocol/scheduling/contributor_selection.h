@@ -22,6 +22,9 @@ size_t CountNeededWorkers(std::span<const double> speeds, double work, double se
 // Whether a stage has more than ClusterModel::max_small_stage_host_count hosts.
 bool HasLargeStage(const ClusterModel& cluster, const Hosting& hosting);
 
+// Whether a stage has more than ClusterModel::max_unbatched_host_count hosts.
+bool HasManyHosts(const ClusterModel& cluster, const Hosting& hosting);
+
 // In each large stage, moves the microbatches of a site's workers that host no other stage to the
 // most preferred of them that meet ChooseStageSeconds.
 void ConcentrateShares(const ClusterModel& cluster, const Hosting& hosting,

@@ -24,6 +24,10 @@ constexpr double kLargeSpeedChangeFactor = 2.5;
 // Relative to the median worker. Below the first a worker loses its roles, until it has the second.
 constexpr double kSlowCpuSpeed = 0.25;
 constexpr double kRecoveredCpuSpeed = 0.4;
+// In a large stage, the rounds of a role delay its worker's microbatches by up to this much. If
+// that cost the role, each successor would lose it in turn
+// (journal/bug-A406-more-sites-are-slower.md).
+constexpr double kMaxRoleDelaySeconds = 0.05;
 // See WorkerModel::preference. A leader's rounds and a standby's updates interrupt its tasks. A
 // worker with a share has open connections, which a new one would have to start slowly.
 constexpr double kRolePreference = 0.6;
@@ -125,6 +129,7 @@ Coordinator::Coordinator(const Context& context, Overlay& overlay, const StageIn
       start_delay_(ComputeStartDelay(context.options)),
       standby_selector_(EstimateSumTransfers(context.options)) {
   SetOutputLinkSeconds(context.options, empty_cluster_);
+  empty_cluster_.max_unbatched_host_count = context.options.thresholds.max_small_stage_replicas;
 }
 
 Coordinator::Snapshot Coordinator::TakeSnapshot() const {
@@ -391,13 +396,17 @@ void Coordinator::PublishHosting(const Snapshot& snapshot, const Hosting& ordere
   std::vector<double> speeds = snapshot.measured_speeds;
   std::erase(speeds, 0);
   const double median_speed = -ComputeLowerMedian(speeds, std::negate());
+  const double min_delay_seconds =
+      HasManyHosts(snapshot.cluster, ordered) ? kMaxRoleDelaySeconds : 0;
   for (size_t worker = 0; worker < ordered.size(); ++worker) {
     const WorkerInfo& worker_info = *snapshot.workers[worker];
     HostingAssignment assignment{.has_slow_cpu = worker_info.has_slow_cpu,
                                  .is_reserve = reserve_planner_.IsReserve(worker_info)};
     if (const double speed = snapshot.measured_speeds[worker]; speed > 0 && snapshot.is_measured) {
+      const double work = snapshot.cluster.stages[worker_info.stage.value()].microbatch_work;
       assignment.has_slow_cpu =
-          speed < (worker_info.has_slow_cpu ? kRecoveredCpuSpeed : kSlowCpuSpeed) * median_speed;
+          speed < (worker_info.has_slow_cpu ? kRecoveredCpuSpeed : kSlowCpuSpeed) * median_speed &&
+          work / speed - work / median_speed > min_delay_seconds;
     }
     for (const int stage : standbys[worker]) assignment.standby_stages.emplace(stage);
     Time& end_time = hostings_.at(worker_info.name).publication_end_time;

@@ -50,6 +50,8 @@ struct ClusterModel {
   bool has_large_change = false;
   // A stage with more hosts uses only those that shorten the step. See ConcentrateShares.
   size_t max_small_stage_host_count = std::numeric_limits<size_t>::max();
+  // See ScaleThresholds::max_small_stage_replicas.
+  size_t max_unbatched_host_count = std::numeric_limits<size_t>::max();
   std::vector<StageWork> stages;
   std::vector<WorkerModel> workers;                               // Sorted by site.
   std::map<std::pair<std::string, std::string>, Detour> detours;  // By the link's sites, ascending.
