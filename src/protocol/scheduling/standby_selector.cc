@@ -1,16 +1,25 @@
 #include "protocol/scheduling/standby_selector.h"
 
 #include <algorithm>
+#include <functional>
 #include <numeric>
 #include <utility>
+
+#include "protocol/context.h"
+#include "protocol/scheduling/contributor_selection.h"
 
 namespace farpipe {
 namespace {
 
-constexpr size_t kStepWindow = 9;
+constexpr ptrdiff_t kStepWindow = 9;
+constexpr size_t kLongStepWindow = 45;
 // A choice runs for at least this many measured steps and seconds.
 constexpr int kMinMeasuredStepCount = 2;
 constexpr double kMinMeasuredSeconds = 1;
+// In a large stage, the first steps of a new choice open hundreds of sessions.
+// After those it runs for a trial, unless it has lost the time of as many steps of another choice.
+constexpr int kLargeTransitionStepCount = 2;
+constexpr int kLargeTrialStepCount = 6;
 // Another choice must shorten the step to this part.
 constexpr double kSwitchThreshold = 0.92;
 // A site's share returns unless the step without it has gained half of that. Otherwise the long
@@ -19,6 +28,10 @@ constexpr double kKeepThreshold = 0.96;
 // A link may recover, so rejected choices are tried again, at intervals that double.
 constexpr int64_t kMinRetryIntervalSteps = 64;
 constexpr int64_t kMaxRetryIntervalSteps = 1024;
+// The interval is also so long that the retry of a much slower choice loses this part of the time.
+constexpr double kMaxRetryLossPart = 0.04;
+// Of a microbatch's work: the forward and the backward task, for which the next stage waits.
+constexpr double kSerialWorkPart = 2.0 / 3;
 
 // Two sites that have exchanged nothing directly are taken to be as slow as the slowest that have.
 double FindMaxExchangeSeconds(const StageGroup& group,
@@ -48,6 +61,62 @@ double ComputeBusiestSeconds(const ClusterModel& cluster, const Hosting& hosting
   return *std::max_element(seconds.begin(), seconds.end());
 }
 
+// A lower bound of the step: the busiest worker, and one microbatch's way through the other stages.
+double ComputeMinStepSeconds(const ClusterModel& cluster, const Hosting& hosting) {
+  double work = 0;
+  for (const StageWork& stage : cluster.stages) work += stage.microbatch_work;
+  work -= std::ranges::max(cluster.stages, {}, &StageWork::microbatch_work).microbatch_work;
+  return ComputeBusiestSeconds(cluster, hosting) +
+         kSerialWorkPart * work / std::ranges::max(cluster.workers, {}, &WorkerModel::speed).speed;
+}
+
+std::map<std::string, double> SumSiteSpeeds(const ClusterModel& cluster, const Hosting& hosting,
+                                            const StageGroup& group) {
+  std::map<std::string, double> speeds;
+  for (size_t worker = 0; worker < hosting.size(); ++worker) {
+    for (const int stage : group.stages) {
+      if (!hosting[worker].contains(stage)) continue;
+      speeds[cluster.workers[worker].site] +=
+          cluster.workers[worker].speed / static_cast<double>(hosting[worker].size());
+    }
+  }
+  return speeds;
+}
+
+// Returns the choice in which one site of each group computes. The first by name has the leaders,
+// whose reports and assignments then cross no link, so another must be faster by a worthwhile time.
+StandbySites ChooseSingleSites(ClusterModel cluster, const Hosting& hosting) {
+  StandbySites first(cluster.stages.size());
+  StandbySites fastest = first;
+  for (const StageGroup& group : ListStageGroups(cluster, hosting)) {
+    if (group.sites.empty()) continue;
+    const std::map<std::string, double> speeds = SumSiteSpeeds(cluster, hosting, group);
+    const auto get_speed = [&](const std::string& site) { return speeds.at(site); };
+    for (const int stage : group.stages) {
+      first[stage] = fastest[stage] = group.sites;
+      first[stage].erase(*group.sites.begin());
+      fastest[stage].erase(std::ranges::max(group.sites, {}, get_speed));
+    }
+  }
+  SetStandbySites(first, cluster);
+  const double first_seconds = ComputeBusiestSeconds(cluster, hosting);
+  SetStandbySites(fastest, cluster);
+  return IsWorthwhileGain(cluster, first_seconds, ComputeBusiestSeconds(cluster, hosting)) ? fastest
+                                                                                           : first;
+}
+
+// Commits come in bursts, which only a mean evens out, and a fault lengthens one step.
+double ComputeTrimmedMean(std::vector<double> values) {
+  std::ranges::sort(values);
+  const ptrdiff_t trimmed_count = std::ssize(values) / 3;
+  return std::accumulate(values.begin() + trimmed_count, values.end() - trimmed_count, 0.0) /
+         static_cast<double>(std::max<ptrdiff_t>(std::ssize(values) - 2 * trimmed_count, 1));
+}
+
+bool AddsSites(const StandbySites& present, const StandbySites& next) {
+  return std::ranges::equal(present, next, std::ranges::includes);
+}
+
 }  // namespace
 
 void SetStandbySites(const StandbySites& sites, ClusterModel& cluster) {
@@ -63,14 +132,7 @@ std::vector<StandbySites> ListStandbyChoices(const ClusterModel& cluster, const 
   for (const StageWork& stage : cluster.stages) present.push_back(stage.standby_sites);
   std::vector<StandbySites> choices;
   for (const StageGroup& group : ListStageGroups(cluster, hosting)) {
-    std::map<std::string, double> speeds;
-    for (size_t worker = 0; worker < hosting.size(); ++worker) {
-      for (const int stage : group.stages) {
-        if (!hosting[worker].contains(stage)) continue;
-        speeds[cluster.workers[worker].site] +=
-            cluster.workers[worker].speed / static_cast<double>(hosting[worker].size());
-      }
-    }
+    std::map<std::string, double> speeds = SumSiteSpeeds(cluster, hosting, group);
     std::set<std::string> active = group.sites;
     const auto get_rank = [&](const std::string& site) {
       double seconds = 0;
@@ -96,7 +158,7 @@ void StandbySelector::OnAgreedStep(Step step, Time now) {
   if (agreed_step_ >= std::max(first_step_, Step(1))) {
     const double seconds = std::chrono::duration<double>(now - agreed_time_).count();
     if (measured_step_count_ == 0) step_seconds_.clear();
-    if (step_seconds_.size() == kStepWindow) step_seconds_.pop_front();
+    if (step_seconds_.size() == kLongStepWindow) step_seconds_.pop_front();
     step_seconds_.push_back(seconds / static_cast<double>(step - agreed_step_));
     ++measured_step_count_;
     measured_seconds_ += seconds;
@@ -106,19 +168,15 @@ void StandbySelector::OnAgreedStep(Step step, Time now) {
   agreed_time_ = now;
 }
 
-// Commits come in bursts, which only a mean evens out, and a fault lengthens one step.
 double StandbySelector::GetStepSeconds() const {
-  std::vector<double> seconds(step_seconds_.begin(), step_seconds_.end());
-  std::sort(seconds.begin(), seconds.end());
-  const ptrdiff_t trimmed_count = std::ssize(seconds) / 3;
-  return std::accumulate(seconds.begin() + trimmed_count, seconds.end() - trimmed_count, 0.0) /
-         static_cast<double>(std::max<ptrdiff_t>(std::ssize(seconds) - 2 * trimmed_count, 1));
+  const ptrdiff_t count = std::min(std::ssize(step_seconds_), kStepWindow);
+  return ComputeTrimmedMean({step_seconds_.end() - count, step_seconds_.end()});
 }
 
 void StandbySelector::ForgetOtherChoices() {
-  overhead_seconds_.clear();
+  measurements_.clear();
   exchanges_.assign(choice_.size(), {});
-  retry_step_ = agreed_step_ + retry_interval_steps_;
+  forget_step_ = agreed_step_;
 }
 
 void StandbySelector::RecordExchanges(const std::vector<ExchangeSeconds>& exchanges) {
@@ -190,37 +248,54 @@ StandbySites StandbySelector::FindFirstChoice(const Hosting& hosting, ClusterMod
 }
 
 StandbySites StandbySelector::FindBestChoice(const Hosting& hosting, ClusterModel cluster) {
-  const std::vector<StandbySites> choices = ListStandbyChoices(cluster, hosting, exchanges_);
+  std::vector<StandbySites> choices = ListStandbyChoices(cluster, hosting, exchanges_);
   if (choices.empty()) return choice_;
-  const double compute_seconds = ComputeBusiestSeconds(cluster, hosting);
-  const double overhead = std::max(GetStepSeconds() - compute_seconds, 0.0);
-  overhead_seconds_[choice_] = overhead;
-  const double exchange_seconds = SumExchangeSeconds(choice_);
-  double other_seconds = 0;
-  for (const auto& [choice, seconds] : overhead_seconds_) {
-    other_seconds = std::max(other_seconds, seconds - SumExchangeSeconds(choice));
+  const bool has_many_hosts = HasManyHosts(cluster, hosting);
+  if (has_many_hosts) {
+    std::erase_if(choices, std::bind_front(&StandbySelector::HasSingleSites, this));
   }
+  const double compute_seconds = ComputeBusiestSeconds(cluster, hosting);
+  const double step_seconds = std::max(GetStepSeconds(), compute_seconds);
+  measurements_[choice_] = {step_seconds, step_seconds - compute_seconds};
+  double other_seconds = 0;
+  for (const auto& [choice, measurement] : measurements_) {
+    other_seconds =
+        std::max(other_seconds, measurement.overhead_seconds - SumExchangeSeconds(choice));
+    // The order of the sites follows noise, so the list may lack a choice that was faster.
+    choices.push_back(choice);
+  }
+  // The unexplained overhead of a large stage may be that of coordinating its replicas across the
+  // links. One trial of a single site shows that.
+  std::optional<StandbySites> optimistic_choice;
+  if (has_many_hosts && std::ranges::none_of(measurements_, [&](const auto& entry) {
+        return HasSingleSites(entry.first);
+      })) {
+    optimistic_choice = choices.emplace_back(ChooseSingleSites(cluster, hosting));
+  }
+  std::erase(choices, choice_);
   StandbySites best = choice_;
-  const double step_seconds = compute_seconds + overhead;
   // An untried choice that promises a gain comes before a measured one: its estimate includes all
   // unexplained overhead, so after a return it might never be tried.
   std::pair best_rank(/*is_measured=*/true, step_seconds / kKeepThreshold);
   for (const StandbySites& choice : choices) {
-    const auto measured = overhead_seconds_.find(choice);
-    const bool adds_sites = std::equal(
-        choice_.begin(), choice_.end(), choice.begin(), [](const auto& present, const auto& next) {
-          return std::includes(present.begin(), present.end(), next.begin(), next.end());
-        });
-    if (!adds_sites && SumExchangeSeconds(choice) >= exchange_seconds) continue;
-    const double expected_overhead =
-        measured != overhead_seconds_.end()
-            ? measured->second
-            : other_seconds +
-                  std::max(SumExchangeSeconds(choice), adds_sites ? ComputeLinkSeconds(choice) : 0);
+    const Measurement* measurement = FindOrNull(measurements_, choice);
+    const bool adds_sites = AddsSites(choice_, choice);
+    const bool is_estimated = measurement == nullptr && choice != optimistic_choice;
+    if (is_estimated && !adds_sites && SumExchangeSeconds(choice) >= SumExchangeSeconds(choice_)) {
+      continue;
+    }
     SetStandbySites(choice, cluster);
-    const double seconds = ComputeBusiestSeconds(cluster, hosting) + expected_overhead;
-    const std::pair rank(measured != overhead_seconds_.end(), seconds);
-    const double max_seconds = adds_sites && measured != overhead_seconds_.end()
+    double seconds = ComputeBusiestSeconds(cluster, hosting);
+    if (measurement != nullptr) {
+      seconds += measurement->overhead_seconds;
+    } else if (choice == optimistic_choice) {
+      seconds = ComputeMinStepSeconds(cluster, hosting);
+    } else {
+      seconds += other_seconds +
+                 std::max(SumExchangeSeconds(choice), adds_sites ? ComputeLinkSeconds(choice) : 0);
+    }
+    const std::pair rank(measurement != nullptr, seconds);
+    const double max_seconds = adds_sites && measurement != nullptr
                                    ? step_seconds / kKeepThreshold
                                    : step_seconds * kSwitchThreshold;
     if (seconds < max_seconds && rank < best_rank) {
@@ -228,7 +303,50 @@ StandbySites StandbySelector::FindBestChoice(const Hosting& hosting, ClusterMode
       best_rank = rank;
     }
   }
+  // If a disturbance ends a choice that was faster for many steps, that choice gets another trial.
+  if (has_many_hosts && best != choice_ && AddsSites(choice_, best)) {
+    const double usual_seconds =
+        std::clamp(ComputeTrimmedMean({step_seconds_.begin(), step_seconds_.end()}),
+                   compute_seconds, step_seconds);
+    measurements_[choice_] = {usual_seconds, usual_seconds - compute_seconds};
+  }
   return best;
+}
+
+bool StandbySelector::HasSingleSites(const StandbySites& choice) const {
+  return std::ranges::all_of(groups_, [&](const StageGroup& group) {
+    return choice[group.stages.front()].size() + 1 >= group.sites.size();
+  });
+}
+
+bool StandbySelector::IsMeasured(bool has_many_hosts) const {
+  if (measured_step_count_ < kMinMeasuredStepCount || measured_seconds_ < kMinMeasuredSeconds) {
+    return false;
+  }
+  if (!has_many_hosts || measured_step_count_ >= kLargeTrialStepCount) return true;
+  bool is_first_choice = true;
+  for (const auto& [choice, measurement] : measurements_) {
+    if (choice == choice_) continue;
+    is_first_choice = false;
+    const int step_count = measured_step_count_ + kLargeTrialStepCount;
+    if (measured_seconds_ > step_count * measurement.step_seconds) return true;
+  }
+  return is_first_choice;
+}
+
+bool StandbySelector::IsRetryDue(bool has_many_hosts) const {
+  double max_ratio = 1;
+  for (const auto& [choice, measurement] : measurements_) {
+    max_ratio = std::max(max_ratio, measurement.step_seconds / GetStepSeconds());
+  }
+  const int retry_step_count =
+      1 +
+      (has_many_hosts ? kLargeTransitionStepCount + kLargeTrialStepCount : kMinMeasuredStepCount);
+  const double lost_step_count = retry_step_count * (max_ratio - 1);
+  const double interval_steps =
+      std::clamp<double>(lost_step_count / kMaxRetryLossPart,
+                         static_cast<double>(retry_interval_steps_), kMaxRetryIntervalSteps);
+  return static_cast<double>(agreed_step_ - forget_step_) >= interval_steps;
 }
 
 void StandbySelector::Update(const Hosting& hosting, const std::vector<ExchangeSeconds>& exchanges,
@@ -246,23 +364,21 @@ void StandbySelector::Update(const Hosting& hosting, const std::vector<ExchangeS
     ForgetOtherChoices();
   }
   SetStandbySites(choice_, cluster);
-  if (!transfer_seconds_.empty() && overhead_seconds_.empty()) {
+  if (!transfer_seconds_.empty() && measurements_.empty()) {
     if (StandbySites first = FindFirstChoice(hosting, cluster); first != choice_) {
       choose(std::move(first), unstarted_step);
       SetStandbySites(choice_, cluster);
     }
   }
-  if (!std::exchange(has_new_step_, false) || measured_step_count_ < kMinMeasuredStepCount ||
-      measured_seconds_ < kMinMeasuredSeconds) {
-    return;
-  }
-  if (agreed_step_ >= retry_step_) {
+  const bool has_many_hosts = HasManyHosts(cluster, hosting);
+  if (!std::exchange(has_new_step_, false) || !IsMeasured(has_many_hosts)) return;
+  if (IsRetryDue(has_many_hosts)) {
     retry_interval_steps_ = std::min(2 * retry_interval_steps_, kMaxRetryIntervalSteps);
     ForgetOtherChoices();
   }
   RecordExchanges(exchanges);
   if (StandbySites best = FindBestChoice(hosting, cluster); best != choice_) {
-    choose(std::move(best), unstarted_step);
+    choose(std::move(best), unstarted_step + (has_many_hosts ? kLargeTransitionStepCount : 0));
     SetStandbySites(choice_, cluster);
   }
 }

@@ -38,7 +38,17 @@ class StandbySelector {
               Step unstarted_step, ClusterModel& cluster);
 
  private:
+  struct Measurement {
+    double step_seconds = 0;
+    double overhead_seconds = 0;  // In which the busiest worker did not compute.
+  };
+
   void ForgetOtherChoices();
+  // Whether one site of each group computes.
+  bool HasSingleSites(const StandbySites& choice) const;
+  // Whether `choice_` has run for long enough to be compared with the others.
+  bool IsMeasured(bool has_many_hosts) const;
+  bool IsRetryDue(bool has_many_hosts) const;
   void RecordExchanges(const std::vector<ExchangeSeconds>& exchanges);
   double SumExchangeSeconds(const StandbySites& choice) const;
   // The time for which a step's sums occupy the busiest configured link.
@@ -57,11 +67,10 @@ class StandbySelector {
   int measured_step_count_ = 0;  // Under `choice_`.
   double measured_seconds_ = 0;
   bool has_new_step_ = false;
-  std::vector<ExchangeSeconds> exchanges_;  // As if only the two sites computed.
-  // For each choice that has run: the part of a step in which its busiest worker did not compute.
-  std::map<StandbySites, double> overhead_seconds_;
+  std::vector<ExchangeSeconds> exchanges_;            // As if only the two sites computed.
+  std::map<StandbySites, Measurement> measurements_;  // Of the choices that have run.
   int64_t retry_interval_steps_ = 0;
-  Step retry_step_;
+  Step forget_step_;  // Of the last ForgetOtherChoices.
 };
 
 }  // namespace farpipe
