@@ -8,6 +8,7 @@
 #include "simulation/fixed_batch_table.h"
 #include "simulation/scale_table.h"
 #include "simulation/seed_runner.h"
+#include "simulation/site_comparison.h"
 #include "simulation/site_loss_table.h"
 #include "simulation/world.h"
 #include "store/event_json.h"
@@ -27,6 +28,8 @@ int RunCommand(int argc, char** argv) {
   std::vector<int> worker_counts;
   std::vector<int> fixed_batch_worker_counts;
   std::vector<int> copy_counts;
+  std::vector<int> site_worker_counts;
+  SiteComparisonShape site_shape{.microbatch_count = 0};
   double task_factor = 1;
   int dial_delay_ms = 0;
   std::string site_loss_config;
@@ -79,6 +82,22 @@ int RunCommand(int argc, char** argv) {
                  "seeds")
       ->check(CLI::Range(1, 400))
       ->excludes("--scale", "--fixed-batch");
+  CLI::Option* sites_option =
+      app.add_option("--compare-sites", site_worker_counts,
+                     "Compare three sites of these numbers of workers with the best of them alone "
+                     "instead, for --count seeds")
+          ->check(CLI::Range(8, 1000))
+          ->excludes("--scale", "--fixed-batch", "--copies");
+  const auto add_site_option = [&](const char* name, auto& value, const char* description) {
+    app.add_option(name, value, description)->check(CLI::PositiveNumber)->needs(sites_option);
+  };
+  add_site_option("--stages", site_shape.stage_count, "Of the model");
+  add_site_option("--microbatches", site_shape.microbatch_count, "Default: two per worker");
+  add_site_option("--parameters", site_shape.parameter_count, "Of each stage");
+  add_site_option("--tokens", site_shape.microbatch_token_count, "Of each microbatch");
+  add_site_option("--rate-factor", site_shape.link_rate_factor, "Multiplies the links' rates");
+  add_site_option("--round-trip-factor", site_shape.round_trip_factor,
+                  "Multiplies the links' round trips");
   app.add_option("--task-factor", task_factor,
                  "Multiplies the job durations of --scale or --fixed-batch")
       ->check(CLI::Range(0.1, 10.0));
@@ -107,6 +126,13 @@ int RunCommand(int argc, char** argv) {
   if (!copy_counts.empty()) {
     fmt::print("{}", TabulateCopiedFenmark({.seed = first_seed, .trace_level = trace_level},
                                            copy_counts, seed_count, thread_count));
+    return 0;
+  }
+  if (!site_worker_counts.empty()) {
+    site_shape.seed = first_seed;
+    site_shape.trace_level = trace_level;
+    fmt::print("{}",
+               TabulateSiteComparison(site_shape, site_worker_counts, seed_count, thread_count));
     return 0;
   }
   if (!site_loss_config.empty()) {
