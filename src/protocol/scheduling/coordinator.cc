@@ -21,6 +21,8 @@ constexpr double kShareChangeThreshold = 0.98;
 // See ClusterModel::has_large_change.
 constexpr double kLargeWorkChangeFactor = 1.5;
 constexpr double kLargeSpeedChangeFactor = 2.5;
+// A stage's work is the median over the workers that also host another. With fewer, it is noise.
+constexpr int kMinFittedWorkerCount = 3;
 // Relative to the median worker. Below the first a worker loses its roles, until it has the second.
 constexpr double kSlowCpuSpeed = 0.25;
 constexpr double kRecoveredCpuSpeed = 0.4;
@@ -233,9 +235,12 @@ Hosting Coordinator::UpdateHosting(Snapshot& snapshot, Step agreed_step) {
             context_.options.thresholds.max_small_stage_replicas) {
       continue;
     }
+    double& planned_speed = hostings_[worker_info.name].planned_speed;
+    const bool is_slower = snapshot.measured_speeds[worker] < planned_speed;
     snapshot.cluster.has_large_change |=
         UpdatePlannedValue(snapshot.measured_speeds[worker], kLargeSpeedChangeFactor,
-                           hostings_[worker_info.name].planned_speed);
+                           planned_speed) &&
+        is_slower;
   }
   AddResumedStages(snapshot.cluster, snapshot.hosted, previous);
   Hosting standbys;
@@ -257,14 +262,19 @@ Hosting Coordinator::UpdateHosting(Snapshot& snapshot, Step agreed_step) {
     snapshot.cluster.workers[worker].start_rounds = rounds;
   }
   planned_work_.resize(snapshot.cluster.stages.size());
-  for (size_t stage = 0; stage < planned_work_.size(); ++stage) {
+  for (int stage = 0; stage < std::ssize(planned_work_); ++stage) {
+    const auto fitted_count = std::ranges::count_if(snapshot.current, [&](const auto& stages) {
+      return stages.size() > 1 && stages.contains(stage);
+    });
+    if (planned_work_[stage] > 0 && fitted_count < kMinFittedWorkerCount) continue;
     snapshot.cluster.has_large_change |=
         UpdatePlannedValue(snapshot.cluster.stages[stage].microbatch_work, kLargeWorkChangeFactor,
                            planned_work_[stage]);
   }
-  Hosting ordered = ChooseHosting(
+  Hosting ordered = guest_gate_.ChooseHosting(
       snapshot.cluster, previous,
-      is_recovering || (snapshot.is_measured && agreed_step > Step(0) && delay > Duration()));
+      is_recovering || (snapshot.is_measured && agreed_step > Step(0) && delay > Duration()),
+      agreed_step);
   takeover_planner_.AddSecondMachines(snapshot.workers, snapshot.hosted, ordered);
   for (int stage = 0; stage < context_.GetStageCount(); ++stage) {
     const WorkerInfo* leader = overlay_.membership().FindLeader(Stage(stage));

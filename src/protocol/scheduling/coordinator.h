@@ -5,6 +5,7 @@
 
 #include "protocol/inbox.h"
 #include "protocol/membership/overlay.h"
+#include "protocol/scheduling/guest_gate.h"
 #include "protocol/scheduling/hosting_cycle_guard.h"
 #include "protocol/scheduling/remote_guest_planner.h"
 #include "protocol/scheduling/reserve_planner.h"
@@ -72,8 +73,9 @@ class Coordinator {
   size_t worker_count_ = 0;
   int64_t round_count_ = 0;
   std::map<WorkerName, WorkerHosting> hostings_;
-  HostingCycleGuard cycle_guard_;
   std::vector<double> planned_work_;  // By stage; see ClusterModel::has_large_change.
+  GuestGate guest_gate_;
+  HostingCycleGuard cycle_guard_;
   size_t max_replica_count_ = 0;
   Time growth_time_{};
   StandbySelector standby_selector_;

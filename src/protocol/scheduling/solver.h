@@ -46,8 +46,10 @@ struct ClusterModel {
   int microbatch_count = 1;
   double audits_per_step = 1;  // Microbatches that are repeated for each contributing replica.
   double step_seconds = 0;     // As measured; 0 if unknown.
-  // A speed or a stage's work has just changed by far more than noise, so any gain is real.
+  // A worker has just slowed down by far more than noise, so any gain is real.
   bool has_large_change = false;
+  // Otherwise, further replicas must save this part of the busiest worker's time after their costs.
+  double min_guest_gain = 0;
   // A stage with more hosts uses only those that shorten the step. See ConcentrateShares.
   size_t max_small_stage_host_count = std::numeric_limits<size_t>::max();
   // See ScaleThresholds::max_small_stage_replicas.

@@ -293,6 +293,7 @@ std::optional<double> FindProfitableDeadline(const ClusterModel& cluster,
     least_cost_seconds = cost_seconds;
     deadline_seconds = seconds;
   }
+  if (least_cost_seconds > (1 - cluster.min_guest_gain) * present_seconds) return std::nullopt;
   if (are_stages_shared &&
       (cluster.step_seconds == 0 ||
        !IsWorthwhileGain(cluster, present_seconds,
