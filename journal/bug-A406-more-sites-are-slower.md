@@ -48,7 +48,7 @@ as the machines. It has no slow start, so it understates cause 1. Cells are one 
 On 486 Zen 5 machines, a build without the last fix was **worse** than de0b64d2: 1.79 s against 0.81 s for one site. The second site was about 0.3 s behind, and central alone computed
 steps 10 to 17 in 1.05 s each. Then the roles changed dozens of times in 40 s, the guests grew to 56, and steps took up to 4.6 s. The final build has not run on machines.
 
-**Tests:** `SiteTrialTest` and `SiteChoiceTest`.
+**Tests:** `SiteTrialTest` and `SiteChoiceTest`. With long round trips, three sites take 1.08 times as long as the best one, and 1.55 times without the fixes; with slow links, 1.11 and 1.28.
 
 ## What failed
 
