@@ -27,14 +27,6 @@ bool HasRequiredFields(const Event& event) {
   }
 }
 
-bool IsCommitted(const std::tuple<Step, Stage, Digest>& state,
-                 const std::vector<CommitRecord>& commits) {
-  const auto& [step, stage, digest] = state;
-  if (step < Step(1) || step > Step(std::ssize(commits))) return false;
-  const std::vector<Digest>& digests = commits[step.value() - 1].state_digests;
-  return stage.value() < std::ssize(digests) && digests[stage.value()] == digest;
-}
-
 }  // namespace
 
 void HistoryAuditor::AddEvent(const std::string& worker, const Event& event) {
@@ -72,7 +64,6 @@ void HistoryAuditor::AddEvent(const std::string& worker, const Event& event) {
       break;
     case EventKind::kExclude:
       excluded_names_.insert(event.detail);
-      exclusions_[worker].insert(event.detail);
       break;
     case EventKind::kSubtract:
     case EventKind::kWarning:
@@ -150,10 +141,7 @@ void HistoryAuditor::AddStateEvent(const std::string& worker, const Event& event
   }
   if (event.kind == EventKind::kUpdate) work_epochs_[event.step].insert(event.epoch);
   state.is_saved |= event.kind == EventKind::kSave;
-  if (event.kind == EventKind::kUpdate) {
-    state.authors.insert(worker);
-    last_updates_[{worker, event.epoch}] = {event.step, event.stage, *event.digest};
-  }
+  if (event.kind == EventKind::kUpdate) state.authors.insert(worker);
   const auto log_end = log_ends_.find(worker);
   if (event.kind == EventKind::kDelete && log_end != log_ends_.end() &&
       log_end->second <= event.step) {
@@ -218,54 +206,14 @@ void HistoryAuditor::AddResult(const TaskKey& task, Digest epoch, const Observat
   }
 }
 
-bool HistoryAuditor::HasLeftForUnknownWorker(const Origin& origin) const {
-  const auto exclusions = exclusions_.find(origin.worker);
-  return exclusions != exclusions_.end() &&
-         std::ranges::any_of(exclusions->second, [&](const std::string& name) {
-           return std::ranges::none_of(names_,
-                                       [&](const auto& entry) { return entry.second == name; });
-         });
-}
-
-// The side of a partition that has a faulty worker computes other states than the committed ones,
-// and nobody repeats them after the exclusion. If the faulty worker's results had been committed
-// instead, its own states would be the committed ones. Without its events, only the work that
-// directly preceded the exclusion counts.
-void HistoryAuditor::FindAbandonedSteps(const std::vector<CommitRecord>& commits) {
-  std::set<std::pair<Step, Digest>> faulty_steps;
-  for (const auto& [key, state] : states_) {
-    const Step step = std::get<Step>(key);
-    for (const Origin& origin : state.origins) {
-      if (!state.authors.contains(origin.worker)) continue;
-      if (!IsCommitted(key, commits) && IsExcluded(origin.worker)) {
-        // Its wrong messages reach other stages a step before its own state shows them.
-        faulty_steps.insert({{step - 1, origin.epoch}, {step, origin.epoch}});
-      }
-    }
-  }
-  for (const auto& [key, state] : states_) {
-    if (IsCommitted(key, commits)) continue;
-    const Step step = std::get<Step>(key);
-    for (const Origin& origin : state.origins) {
-      const auto last_update = last_updates_.find(origin);
-      if (last_update == last_updates_.end() || !state.authors.contains(origin.worker) ||
-          IsExcluded(origin.worker) || !ended_epochs_.contains(origin.epoch)) {
-        continue;
-      }
-      if (faulty_steps.contains({step, origin.epoch}) ||
-          (HasLeftForUnknownWorker(origin) && !IsCommitted(last_update->second, commits))) {
-        abandoned_steps_.emplace(step, origin.epoch);
-      }
-    }
-  }
-}
-
 void HistoryAuditor::CheckStates(const std::vector<CommitRecord>& commits,
                                  AuditCoverage& coverage) {
   for (const auto& [key, state] : states_) {
     const auto& [step, stage, digest] = key;
     if (step < Step(1) || step > Step(std::ssize(commits))) continue;
-    if (IsCommitted(key, commits)) {
+    const std::vector<Digest>& committed_digests = commits[step.value() - 1].state_digests;
+    if (static_cast<size_t>(stage.value()) < committed_digests.size() &&
+        committed_digests[stage.value()] == digest) {
       coverage.saved_state_count += state.is_saved ? 1 : 0;
       coverage.updated_state_count += state.authors.empty() ? 0 : 1;
       if (state.early_deleter.empty()) continue;
@@ -279,8 +227,7 @@ void HistoryAuditor::CheckStates(const std::vector<CommitRecord>& commits,
                                             : fmt::format("{}", fmt::join(state.authors, " and ")),
                       stage, step);
       const auto is_void = [this, step = step](const Origin& origin) {
-        return IsExcluded(origin.worker) || IsRepeated(step, origin.epoch) ||
-               abandoned_steps_.contains({step, origin.epoch});
+        return IsExcluded(origin.worker) || IsRepeated(step, origin.epoch);
       };
       if (std::any_of(state.origins.begin(), state.origins.end(), is_void)) {
         findings_.notes.Add("{}; an audit discarded it", description);
@@ -307,9 +254,7 @@ void HistoryAuditor::CheckDivergences(Step last_step) {
   }
   for (const auto& [key, description] : divergences_) {
     const auto& [step, epoch] = key;
-    // An abandoned step's successor may have had messages, but no update.
-    if (step > last_step || IsRepeated(step, epoch) || abandoned_steps_.contains(key) ||
-        abandoned_steps_.contains({step - 1, epoch})) {
+    if (step > last_step || IsRepeated(step, epoch)) {
       findings_.notes.Add("{}; that work was discarded", description);
     } else {
       findings_.violations.Add("divergence: {}, yet the step was committed{}", description,
@@ -335,7 +280,6 @@ AuditCoverage HistoryAuditor::Finish(const std::vector<CommitRecord>& commits) {
     }
   }
   AuditCoverage coverage{.refusal_count = refusal_count_};
-  if (usage_) FindAbandonedSteps(commits);
   CheckStates(commits, coverage);
   CheckDivergences(last_step);
   for (const auto& [digest, message] : messages_) {

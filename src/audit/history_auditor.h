@@ -93,10 +93,6 @@ class HistoryAuditor {
   bool IsExcluded(const std::string& worker) const;
   // Returns a clause that names an excluded worker that contributed to `epoch` up to `step`, or "".
   std::string DescribeCause(Step step, Digest epoch) const;
-  // Sets `abandoned_steps_`.
-  void FindAbandonedSteps(const std::vector<CommitRecord>& commits);
-  // Whether the worker left the epoch for the exclusion of a worker whose events are missing.
-  bool HasLeftForUnknownWorker(const Origin& origin) const;
   void CheckDivergences(Step last_step);
   void CheckStates(const std::vector<CommitRecord>& commits, AuditCoverage& coverage);
 
@@ -117,10 +113,6 @@ class HistoryAuditor {
   std::set<Digest> ended_epochs_;
   std::map<std::string, std::string> names_;  // By worker.
   std::set<std::string> excluded_names_;
-  std::map<std::string, std::set<std::string>> exclusions_;  // The names that each worker logged.
-  std::map<Origin, StateKey> last_updates_;
-  // By epoch: the steps that sound workers computed apart from the commits, with a faulty worker.
-  std::set<std::pair<Step, Digest>> abandoned_steps_;
   size_t refusal_count_ = 0;
 };
 

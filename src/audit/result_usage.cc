@@ -12,8 +12,6 @@ void ResultUsage::AddEvent(const std::string& worker, const Event& event) {
   const size_t index = process_indices_.at(worker);
   if (event.kind == EventKind::kUpdate) {
     parts_[{event.step, event.stage, event.epoch}].insert(event.parts.begin(), event.parts.end());
-    if (!event.detail.empty())
-      totals_[{event.step, event.stage, event.epoch}][index] = event.detail;
   } else if (event.kind == EventKind::kAdd || event.kind == EventKind::kEncode ||
              event.kind == EventKind::kDecode) {
     const TaskKey task{event.step, event.stage, event.microbatch,
@@ -41,40 +39,6 @@ bool ResultUsage::MayBeUsed(const TaskKey& task, Digest epoch, const Result& res
          });
 }
 
-std::optional<Digest> ResultUsage::SumGradients(Step step, Stage stage, Digest epoch,
-                                                size_t omitted_index) const {
-  Digest sum;
-  for (int index = 0;; ++index) {
-    const auto results = results_.find({{step, stage, Microbatch(index), std::nullopt}, epoch});
-    if (results == results_.end()) return sum;
-    std::set<Digest> digests;
-    for (const Result& result : results->second) {
-      if (result.process_index != omitted_index) digests.insert(result.digest);
-    }
-    if (digests.size() > 1) return std::nullopt;
-    sum = sum + (digests.empty() ? results->second.back().digest : *digests.begin());
-  }
-}
-
-std::optional<Digest> ResultUsage::FindAppliedGradient(const TaskKey& task, Digest epoch) const {
-  const auto& [step, stage, microbatch, message_kind] = task;
-  const auto totals = totals_.find({step, stage, epoch});
-  if (message_kind || totals == totals_.end()) return std::nullopt;
-  const std::vector<Result>& results = results_.at({task, epoch});
-  for (const Result& omitted : results) {
-    std::set<std::string> other_totals;
-    for (const auto& [index, total] : totals->second) {
-      if (index != omitted.process_index) other_totals.insert(total);
-    }
-    const std::optional<Digest> sum = SumGradients(step, stage, epoch, omitted.process_index);
-    if (!sum || other_totals != std::set{sum->ToHex()}) continue;
-    for (const Result& result : results) {
-      if (result.process_index != omitted.process_index) return result.digest;
-    }
-  }
-  return std::nullopt;
-}
-
 std::optional<std::string> ResultUsage::FindUnusedDissenter(
     const TaskKey& task, Digest epoch,
     const std::function<bool(const std::string&)>& is_excluded) const {
@@ -83,8 +47,6 @@ std::optional<std::string> ResultUsage::FindUnusedDissenter(
   for (const Result& result : results) {
     if (MayBeUsed(task, epoch, result)) used_digests.insert(result.digest);
   }
-  if (const std::optional<Digest> digest = FindAppliedGradient(task, epoch))
-    used_digests = {*digest};
   std::set<std::string> authors;
   std::set<std::string> dissenters;
   for (const Result& result : results) {

@@ -34,20 +34,11 @@ class ResultUsage {
   };
 
   bool MayBeUsed(const TaskKey& task, Digest epoch, const Result& result) const;
-  // Returns the digest of the gradient of `task` that the updates have applied, if their totals
-  // show it.
-  std::optional<Digest> FindAppliedGradient(const TaskKey& task, Digest epoch) const;
-  // Returns the sum of the digests of the step's gradients, taking one of the process at
-  // `omitted_index` only if no other has added it. Returns nothing if the others disagree.
-  std::optional<Digest> SumGradients(Step step, Stage stage, Digest epoch,
-                                     size_t omitted_index) const;
 
   std::vector<std::string> process_workers_;       // By process index.
   std::map<std::string, size_t> process_indices_;  // Of each worker's last process.
   std::map<std::pair<TaskKey, Digest>, std::vector<Result>> results_;         // By epoch.
   std::map<std::tuple<Step, Stage, Digest>, std::set<MicrobatchSet>> parts_;  // By epoch.
-  // The details of the update events, by epoch and then by process index.
-  std::map<std::tuple<Step, Stage, Digest>, std::map<size_t, std::string>> totals_;
 };
 
 }  // namespace farpipe

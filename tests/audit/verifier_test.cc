@@ -292,44 +292,6 @@ TEST_F(VerifierTest, AnUnusedGradientIsANoteUnlessTheLogsImplicateTheUsedOne) {
   ExpectViolation("yet the step was committed");
 }
 
-TEST_F(VerifierTest, TheTotalOfAnUpdateShowsWhichOfTwoCompleteSumsItApplied) {
-  AddEvent(0, {.kind = EventKind::kStart, .step = Step(3)});
-  for (int index = 0; index < 2; ++index) {
-    AddEvent(1, {EventKind::kAdd, Stage(1), Step(3), Microbatch(index), {}, Digest{5, 5}});
-    AddEvent(0, {EventKind::kAdd, Stage(1), Step(3), Microbatch(index), {}, Digest{6, 6}});
-  }
-  const auto set_total = [&](Digest total) {
-    FindLine(1, EventKind::kUpdate, 3)->event.detail = total.ToHex();
-  };
-  set_total({10, 10});
-  EXPECT_THAT(ListViolations(), IsEmpty());
-  set_total({11, 11});  // It has a gradient of each.
-  ExpectViolation("yet the step was committed");
-  set_total({10, 10});
-  AddEvent(0, {.kind = EventKind::kExclude, .detail = "s1", .epoch = Digest{1, 1}});
-  ExpectViolation("yet the step was committed");
-}
-
-TEST_F(VerifierTest, AReplayIsAbandonedOnlyIfTheExcludedWorkerLeftTheCommitsToo) {
-  const auto replay_step = [&](int stage) {
-    Event update = FindLine(stage, EventKind::kUpdate, 2)->event;
-    update.digest = Digest{9, 9};
-    AddEvent(stage, update);
-  };
-  const Event exclusion{.kind = EventKind::kExclude, .detail = "s0", .epoch = Digest{1, 1}};
-  replay_step(1);
-  AddEvent(1, exclusion);
-  ExpectViolation("at step 2 that is not the committed one");
-
-  replay_step(0);
-  Event message = FindLine(0, EventKind::kEncode, 3)->event;
-  message.digest = Digest{8, 8};
-  AddEvent(0, message);
-  message.kind = EventKind::kDecode;
-  AddEvent(1, message);
-  EXPECT_THAT(ListViolations(), IsEmpty());
-}
-
 TEST_F(VerifierTest, ADivergentMessageOfAWorkerThatEndedIsAViolationOnlyIfItWasDecoded) {
   Event event = FindLine(0, EventKind::kEncode, 3)->event;
   event.digest = Digest{9, 9};
