@@ -190,7 +190,7 @@ those from 400 on in 074dfce0, and those from 500 on in the later work. [promise
 |H231|fixed|P1, P170|Exactly half of the machines, such as one of two, take over without audits (the rest of H220)|
 |H232|fixed|P1, P170|Restarted workers that are cut off count only themselves, and so take over as a majority|
 |H233|fixed|P1, P163|A stage commits up to 16 unaudited steps while its withdrawn auditor returns, or while a minority's second machine catches up|
-|H271|open|P74|`verify` reports a divergence on a correct run if a replay that used a faulty worker's results is abandoned after the exclusion, as when a partition ends ([how it was found](independent-check-scale.md))|
+|H271|open|P74|`verify` reports a divergence on a correct run if a replay that used a faulty worker's results is abandoned after the exclusion, as when a partition ends ([how it was found](independent-check-scale.md)). A fix let corrupt runs pass, and was undone ([journal](bug-H14-verify-rejects-a-correct-run.md))|
 |H275|fixed|B4|Just after a takeover, all stages can return to step 0 for a moment, and a promoted standby then drops its only state. See bug-H275-summary-before-the-standby.md|
 |M270|fixed|P65, P241|`status` shows the workers of a relay site as `catching_up` for ever ([how it was found](independent-check-scale.md))|
 |M230|fixed|P13|A restart of a snapshot's holders at the end of a run leaves it in one site|
@@ -355,7 +355,7 @@ those from 400 on in 074dfce0, and those from 500 on in the later work. [promise
 |H11|fixed|B4|One flipped bit in a message, or (known) a non-finite task on one machine, ends the run as a divergence|
 |H12|fixed|B4, P33|A replica whose messages cannot be decoded is never blamed: the run ends, or stalls without limit|
 |H13|fixed|P33|A slow, always-wrong joiner is never excluded, and halts the run again and again. Known: every exclusion halts it for 11 s|
-|H14|partly fixed|P74|`verify` still rejects a correct run if a faulty worker added every microbatch of a sum that no commit used. Test: `test_verify_accepts_a_complete_sum_that_no_commit_used`|
+|H14|partly fixed|P74|`verify` still rejects a correct run if a faulty worker added every microbatch of a sum that no commit used. Test: `test_verify_accepts_a_complete_sum_that_no_commit_used`. A fix let corrupt runs pass, and was undone ([journal](bug-H14-verify-rejects-a-correct-run.md))|
 |H15|fixed|P30|Each repetition of a dispute discards the third machine's state transfer, so one faulty worker ends a run with large states|
 |H90|fixed|B4, P32|A non-finite update on one of two replicas ends the run|
 |H91|fixed|P1|Wrong commits of two workers on one machine are not named|
@@ -445,12 +445,12 @@ those from 400 on in 074dfce0, and those from 500 on in the later work. [promise
 |A505|fixed|P52|The first Ctrl-C does not end `train` while it waits for the bucket|
 |A506|fixed|P108, P109|The worker of a small stage exceeds its minimum `--memory-mib` with copies of a large stage, or with a standard model's codec|
 |S409|fixed|P66, P67|With a commit interval of 25, a stall before step 100 was reported as healthy. Test: `CommitTimerTest.AStallInTheFirstIntervalsBecomesOverdue`. A stall in a new run's first two steps is still overdue only with a worker error|
-|S403|open|P67, P68|A dead worker with a copied `--advertise` leaves the status without an alert. Test: `test_dead_worker_with_a_copied_advertised_address_raises_an_alert`|
-|S404|open|P49|A worker that joined after the loss rose advises a fork at a diverged step. No test: it shows only if that worker has received no copy of an early step, which a test cannot ensure. The attempt failed 7 of 12 stressed runs|
-|S405|open|P49, P334|Printed commands lack `--force` or name the worker that has just exited, and control characters reach the terminal. Tests: `test_advice_after_a_second_equal_divergence_runs`, `test_advice_of_a_refused_start_names_a_running_worker`, `test_control_characters_of_a_path_are_escaped`. The unquoted paths were not checked|
-|S406|open|P71|A worker times the commits that it fetches, so TensorBoard gets speeds that are thousands of times too high. Test: `test_fetched_commits_have_no_speed_in_tensorboard`|
-|S407|open|P119, P121|`plan` takes an unlisted link for unlimited. Test: `test_plan_names_a_site_that_no_link_reaches`. It also underestimates the 1.3B job's step, which has no test because it needs a measured speed|
-|S408|partly fixed|P67|The paging rule paged nobody after a divergence, and the walkthrough's `plan` could describe another placement: both texts are corrected, as `export`, `worker --help` and the changelog already were. The 20 contradictions were not checked. No test: these are texts|
+|S403|fixed|P67, P68|A dead worker with a copied `--advertise` left the status without an alert ([journal](bug-S403-copied-advertised-address.md))|
+|S404|fixed|P49|A worker that joined after the loss rose advised a fork at a diverged step, and so did `train` after its early snapshots had expired ([journal](bug-S404-advice-of-a-diverged-step.md))|
+|S405|fixed|P49, P334|Printed commands repeated an earlier fork, named the worker that had just exited, dropped `--dry-run` or had unquoted paths, and control characters reached the terminal ([journal](bug-S405-printed-commands.md))|
+|S406|fixed|P71|A worker timed the commits that it fetched, so TensorBoard got speeds that were thousands of times too high ([journal](bug-S406-speed-of-fetched-commits.md))|
+|S407|fixed|P119, P121|`plan` took an unlisted link for unlimited ([journal](bug-S407-unlisted-link.md)). Its underestimate of the 1.3B job's step is S290|
+|S408|partly fixed|P67|The paging rule, the walkthrough and the help texts are corrected. Of the 20 contradictions, the manual no longer has C15, C19 to C24 and C26 to C32. C25 is F414. C2, C16 to C18 and C33 are differences between the brief and the product, which the manual states. No test: these are texts|
 |F414|open|P21, P27|Empty workers whose `--join` address is away for 30 s start a second run. Test: `test_empty_workers_start_no_run_while_a_join_address_is_away`|
 |A402|open|P12, B4|With a commit interval above 1, workers that return from a partition make a healthy cluster repeat its steps. No test: it is a race, which its script hit at the third outage, after 2 minutes|
 |A404|open|P60, P92|A relayed export fails after outages of 3 s, and calls intact checkpoints missing. No test: it needs a network namespace, an outage within each transfer, and a timeout of 60 s|
@@ -477,7 +477,7 @@ those from 400 on in 074dfce0, and those from 500 on in the later work. [promise
 |F502|fixed|P369|A rollback that named one data setting reverted the others|
 |F503|fixed|P370|After a restore, `--parent-data` recorded the abandoned data's paths|
 |F504|fixed|P45|A weight of 0 hid a changed source from a fork of the weights|
-|F505|partly fixed|P362|A fork from a machine with an outdated copy of the data added none of the workers' new files. With some of them, it still adds only those ([journal](bug-F412-repeated-fork-loses-files.md))|
+|F505|fixed|P362|A fork from a machine with an outdated copy of the data added none or only some of the workers' new files ([journal](bug-F412-repeated-fork-loses-files.md))|
 |M500|fixed|P300|After the loss of a site, a drain omitted the steps from which the takeover would continue|
 |M501|fixed|P300, P39|A drain handed over nothing of a stage whose planner was still fetching the commit log|
 |M502|fixed|P39, P13|`pin` confirmed a step in a cut-off site, and the other sites finished without it|
@@ -492,11 +492,11 @@ those from 400 on in 074dfce0, and those from 500 on in the later work. [promise
 |R503|fixed|P289|The archive of a side branch was never complete after a rollback to its origin|
 |R504|fixed|P283, P286|A launched side branch archived another tokenizer|
 |R505|fixed|P283, P285|A launched side branch followed a source that had once made the same fork|
-|R507|open|P288|If a run is forked and all its workers are replaced during an outage of the archive, uploads stop until the user adds `archive_owner` files. R502's fix caused it ([journal](bug-R502-copy-without-an-owner-file.md)). Test: `test_replacements_during_an_outage_archive_the_fork`|
-|R508|partly fixed|P285|A worker that was added to a copied cluster let the copy fork the archive. A running copy now refuses a fork, but a stopped `launch` with such a worker does not ([journal](bug-R502-copy-without-an-owner-file.md))|
+|R507|fixed|P288|If a run was forked and all its workers were replaced during an outage of the archive, uploads stopped|
+|R508|fixed|P285|A worker that was added to a copied cluster let the copy fork the archive|
 |R509|fixed|P285|R500 remained during an outage of the archive ([journal](bug-R500-fork-behind-the-archive.md))|
 |M504|fixed|P37|After the fix of M413, a joiner with a shorter `commit_every` made all workers delete the steps of their `keep_last`|
-|S505|open|P37|After a rolling change of `commit_every`, an automatic pin can have only one stage, so a mirrored run ends with status 5. Seen in 4 of 12 runs; the cause is not confirmed, and it has no test|
+|S505|fixed|P37|After a rolling change of `commit_every`, an automatic pin could have only one stage, so a mirrored run ended with status 5|
 |C401|fixed|-|libfaketime postponed a monotonic timer in `test_wall_clock_skew_and_jumps_affect_nothing`|
 |C402|fixed|-|`test_stop_through_a_new_worker_names_no_step_while_logs_are_unread` failed now and then, because of S400|
 |C404|fixed|-|`test_worker_that_was_away_keeps_only_what_was_pinned_meanwhile` waited for a log, and asserted on checkpoints|
@@ -512,17 +512,23 @@ those from 400 on in 074dfce0, and those from 500 on in the later work. [promise
 |M506|fixed|P300|A worker said `Drained` while it had the only copy of unlisted abandoned steps|
 |F510|fixed|P44|`fork CONFIG` ignored a `[data]` table that mixed the values of two runs, and no start accepted that CONFIG|
 |M507|fixed|P37|A worker that was away and restarted with lower `[checkpoint]` settings made the others delete snapshots without a pin|
-|M508|partly fixed|P37|An absent worker's higher `[checkpoint]` settings are lost once all workers that met it are replaced. Fixed if it is the only absent worker that they have not met ([journal](bug-M508-replacements-lose-an-absent-rule.md)). Test: `MixedRetentionTest.ReplacementsKeepTheRuleOfOneOfTwoAbsentWorkers`|
-|S504|open|P37|A joiner with another `snapshot_every` that leaves again ends a mirrored run with status 5 ([journal](bug-S504-snapshot-that-was-never-due.md)). Test: `MixedRetentionTest.ASnapshotThatWasNeverDueIsNotReportedAsUnmirrored`|
+|M508|fixed|P37|An absent worker's higher `[checkpoint]` settings were lost once all workers that had met it were replaced|
+|S504|fixed|P37|A joiner with another `snapshot_every` that left again ended a mirrored run with status 5. A rule that ends and later returns can still do so ([journal](bug-S504-snapshot-that-was-never-due.md))|
 |A509|fixed|P37|After a restart of the cluster, `forget` did not end a worker's `[checkpoint]` settings|
 |M510|fixed|P289|Restarted workers counted an archive with a damaged final step as a site|
 |H500|fixed|P1|A joiner that contradicted a step which a lone replica had already committed was the only suspect, so there was no rollback advice once that replica died. Still none if it dies before the contradiction is reported (from reading the code)|
 |A510|fixed|B4|If the start order gave the whole share to a site's only worker behind a slow link, it never withdrew, and every commit waited for its total (3.5 s instead of 0.1 s)|
 |A511|open|B4|A withdrawn worker behind 1 Mbit/s got no mirror in 180 s (1 of 80 stressed runs, mode mixed). Inferred, not traced: each new leader restarts with the newest snapshot. No fix was tried, and it has no expected-failure test.|
 |F506|fixed|P366|A stale worker at an absent peer's address forgot that peer, and forked alone|
-|F507|partly fixed|P366|A stale worker with damaged or missing `metadata` forked alone. It still does if `audit_findings` is lost too. Test: `test_worker_without_both_copies_of_its_roster_does_not_fork_alone`|
-|F508|partly fixed|P46, P366|Replacements completed a majority against workers that did not know them, so two sides forked. They still do after their restart, or at a tie on both sides. Test: `test_replacements_do_not_complete_a_majority`|
+|F507|fixed|P366|A stale worker with damaged or missing `metadata` forked alone, and later one that had lost `audit_findings` too|
+|F508|fixed|P46, P366|Replacements completed a majority against workers that did not know them, also after their restart or at a tie, so two sides forked|
 |A508|fixed|P112|After the fix of F402, a join beside one slow or blocked disk stopped all commits|
+|M520|fixed|P13|A mirror that was written but could not be read gave status 0|
+|F520|fixed|P366|Workers forgot all but 128 absent workers after 10 minutes, so a large minority counted as a fork's majority|
+|S510|fixed|P13|`launch` exited with 0, and printed nothing, when its workers ended with status 5. With `--faults` it warns and still exits with 0 ([journal](bug-S510-launch-hides-status-5.md))|
+|S511|fixed|-|`evaluate` aborted with a corrupted heap if `resolved_config.toml` had an unknown setting, through a bug of GCC 12 ([journal](bug-S511-evaluate-aborts.md))|
+|F530|fixed|P362|A fork from a machine with an outdated copy of the data ignored that the workers could not open their new files|
+|S531|fixed|P49|The advice after a divergence read the losses of an abandoned run from a removed worker's directory|
 
 ## Promises that conflict
 

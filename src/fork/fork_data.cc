@@ -325,7 +325,9 @@ class DataSelector {
                         kept_};
     std::ranges::copy(ListGivenSettings(changes_.config), std::back_inserter(query.fork_settings));
     std::set<std::string> reported_errors(errors.begin(), errors.end());
+    bool has_worker_identity = false;
     for (auto& [name, reply] : request_.query_workers(query)) {
+      has_worker_identity |= reply.identity.has_value();
       if (!reply.identity) {
         if (reply.error.empty() || !reported_errors.insert(reply.error).second) continue;
         errors.push_back(fmt::format("worker {}: {}", name, reply.error));
@@ -342,7 +344,10 @@ class DataSelector {
             DescribeData(table, reply.identity->mixture, reply.identity->file_list));
       }
     }
-    if (!data) throw Error("{}", fmt::join(errors, "\n  "));
+    // The fork's check opens only changed data, so it would not show that the workers have others.
+    const bool is_unverified = data && !has_worker_identity && !errors.empty() &&
+                               IsOverridden(kTrainName) && HasData(base_, data->digest);
+    if (!data || is_unverified) throw Error("{}", fmt::join(errors, "\n  "));
     return *data;
   }
 

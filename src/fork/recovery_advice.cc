@@ -17,8 +17,10 @@ LossHistory ReadLosses(const std::filesystem::path& directory, const RunHistory&
   LossHistory losses{.data_changes = ListDataChanges(history)};
   for (const std::filesystem::path& path : ListStateDirectories(file_system, directory)) {
     if (std::cmp_equal(losses.losses.size(), commits.last_step().value())) break;
-    for (const CommitRecord& record :
-         StoreReader(file_system, path).ReadIntactCommits(Step(1), commits.last_step())) {
+    // The directory of a removed worker may still follow an abandoned run.
+    const StoreReader reader =
+        history.empty() ? StoreReader(file_system, path) : StoreReader(file_system, path, history);
+    for (const CommitRecord& record : reader.ReadIntactCommits(Step(1), commits.last_step())) {
       losses.losses[record.step] = record.loss;
     }
   }

@@ -309,3 +309,17 @@ def test_a_fork_from_a_machine_with_only_some_new_files_is_refused(cluster):
     assert len(list_run_directories(cluster.get_directory("a"))) == 1
     result = cluster.fork_by_address(select_sources("web", "code"))
     assert parse_fork_data(result)[0] == (0.9, "web", 3)
+
+
+def test_an_outdated_copy_does_not_hide_that_the_workers_cannot_open_the_new_files(cluster):
+    cluster.start_workers(STAGES)
+    cluster.wait_for_step("b", 5)
+    shutil.copytree(cluster.data_directory, cluster.client_directory, dirs_exist_ok=True)
+    old_paths = set(cluster.data_directory.rglob("*.bin"))
+    cluster.add_file("web")
+    (path,) = set(cluster.data_directory.rglob("*.bin")) - old_paths
+    path.write_bytes(path.read_bytes()[:-100])
+    result = cluster.fork_by_address({**select_sources("web", "code"), "training.steps": 2000000},
+                                     has_files=False)
+    assert result.returncode == 1 and path.name in result.stderr, result
+    assert len(list_run_directories(cluster.get_directory("a"))) == 1
