@@ -164,9 +164,12 @@ void AddForkCommand(CLI::App& app) {
   command.add_option("CONFIG", options->config_path, "A TOML configuration for the fork");
   AddSetOption(command, request.overrides);
   CLI::Option* const step_option = AddForkStepOption(command, request.step);
-  command.add_option("--run", request.run, kRunOptionHelp)
-      ->type_name("ID|INDEX")
-      ->needs(step_option);
+  command
+      .add_option("--run", request.run,
+                  fmt::format("{}. Without --fork-at, the current run must be that run or descend "
+                              "from it",
+                              kRunOptionHelp))
+      ->type_name("ID|INDEX");
   command
       .add_option("--output", options->output_directory,
                   "Leaves TARGET unchanged, and makes an independent run in this empty directory")

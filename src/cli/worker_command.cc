@@ -96,7 +96,7 @@ void AddWorkerCommand(CLI::App& app) {
       options->appends_trace = true;
     }
     if (config_options->HasForkOptions()) {
-      RefuseForkOptions(*config_options, GetForkTargetWithPeers(*options));
+      RefuseForkOptions(*config_options, GetForkTargetWithPeers(*options, /*run_id=*/std::nullopt));
     }
     options->version = GetVersion();
     options->thread_count = config_options->thread_count;

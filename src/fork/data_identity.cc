@@ -11,6 +11,10 @@ namespace farpipe {
 
 Config CreateDataConfig(Config config, const RunRecord& run) {
   const RunDefinition current = ParseDefinition(run.definition);
+  // The delay does not affect the data, and a value that a fork has replaced may exclude the run's.
+  config.definition.training.update_delay = 0;
+  config.definition.training.delayed_microbatches = 0;
+  config.given_settings.insert({"training.update_delay", "training.delayed_microbatches"});
   ResolveDefinition(config, &current);
   config.history.clear();
   return config;

@@ -11,6 +11,17 @@
 #include "stage/run_inputs.h"
 
 namespace farpipe {
+namespace {
+
+// Throws Error unless `run` names the current run of `history`, or one of its ancestors.
+void CheckRunIsInLineage(const RunHistory& history, const std::string& run) {
+  const int run_index = FindRunIndex(history, run);
+  int index = GetCurrentRunIndex(history);
+  while (index > run_index) index = history.at(index).parent_index;
+  if (index != run_index) throw Error("--run {} is abandoned, so it needs --fork-at", run);
+}
+
+}  // namespace
 
 RunCommit SelectForkCommit(const ForkRequest& request, const StepCatalog& catalog, Step last_step) {
   if (last_step == Step(0)) throw Error("the run has no commit yet, so it cannot be forked");
@@ -53,6 +64,7 @@ std::string DescribeUnlistedCommits(const PinInventory& inventory, Step known_st
 
 ForkPlan::ForkPlan(const ForkRequest& request, RunHistory history, const RunCommit& commit)
     : request_(request), history_(std::move(history)) {
+  if (!request.step && !request.run.empty()) CheckRunIsInLineage(history_, request.run);
   const int parent_index = FindComputingRun(history_, commit.run_index, commit.record.step);
   // A fork at the last commit abandons nothing, even if the current run has no commit of its own.
   const int base_index = request.step ? parent_index : GetCurrentRunIndex(history_);

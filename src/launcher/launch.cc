@@ -27,6 +27,7 @@
 #include "trainer/output_check.h"
 #include "trainer/run_progress.h"
 #include "worker/memory_check.h"
+#include "worker/stored_roster.h"
 
 namespace farpipe {
 namespace {
@@ -113,14 +114,37 @@ std::string DescribeDamage(const OutputDirectory& output, const StoredMirror& mi
   return "";
 }
 
+// StoredMirror::DescribeMissingCopy for a [cluster] with one site, whose workers have met others.
+// It counts the directories of the absent sites' workers.
+std::string DescribeMissingCopyOfAbsentSites(const OutputDirectory& output) try {
+  Config config = output.config();
+  const std::vector<WorkerConfig>& members = output.config().cluster.workers;
+  const std::string& site = members.front().site;
+  if (std::ranges::count(members, site, &WorkerConfig::site) < std::ssize(members)) return "";
+  std::vector<WorkerConfig>& workers = config.cluster.workers;
+  for (const WorkerConfig& member : members) {
+    for (const RosterEntry& entry : ReadStoredRoster(output.GetWorkerDirectory(member.name))) {
+      if (entry.site == site || std::ranges::count(workers, entry.name, &WorkerConfig::name) > 0) {
+        continue;
+      }
+      workers.push_back({.name = entry.name, .site = entry.site});
+    }
+  }
+  return StoredMirror(config, output.path()).DescribeMissingCopy();
+} catch (const Error&) {
+  return "";  // Neither the metadata nor an absent worker's directory is needed by a finished run.
+}
+
 // Returns whether the run is finished, intact and mirrored. If it is only finished, removes the
 // markers, so that the run counts as finished only once the workers have restored the copies.
-bool VerifyFinishedRun(const OutputDirectory& output) {
+bool VerifyFinishedRun(const OutputDirectory& output, bool has_faults) {
   if (!output.IsRunFinished()) return false;
   const StoredMirror mirror(output.config(), output.path());
+  std::string risk = mirror.DescribeMissingCopy();
+  if (risk.empty() && !has_faults) risk = DescribeMissingCopyOfAbsentSites(output);
   if (const std::string damage = DescribeDamage(output, mirror); !damage.empty()) {
     LogToStderr("farpipe: warning: restoring the finished run: {}", damage);
-  } else if (const std::string risk = mirror.DescribeMissingCopy(); !risk.empty()) {
+  } else if (!risk.empty()) {
     LogToStderr("farpipe: warning: mirroring the finished run: {}", risk);
   } else {
     if (const std::set<Step> steps = mirror.ListLostPins(); !steps.empty()) {
@@ -171,7 +195,7 @@ int LaunchRun(LaunchOptions options) {
   OutputDirectory output(options.output_directory, options.config, inputs);
   inputs.dataset->SaveRecord(output.path());
   RunReport& report = output.report();
-  if (VerifyFinishedRun(output)) {
+  if (VerifyFinishedRun(output, !schedule.faults.empty())) {
     LogToStdout("{}", DescribeRun(options.config));
     report.WriteSummary(nlohmann::json::object());
     LogToStdout("The run is already finished, at step {}.", report.GetLastStep());

@@ -24,7 +24,7 @@ std::vector<std::string> ListStoredAddresses(const WorkerOptions& options) try {
 
 }  // namespace
 
-ForkTarget GetForkTargetWithPeers(const WorkerOptions& options) {
+ForkTarget GetForkTargetWithPeers(const WorkerOptions& options, std::optional<Digest> run_id) {
   ForkTarget target = GetForkTarget(options);
   std::vector<std::string> candidates = options.join_addresses;
   // Ports that the system has chosen do not outlast a restart.
@@ -40,6 +40,7 @@ ForkTarget GetForkTargetWithPeers(const WorkerOptions& options) {
     }
   }
   if (!addresses.empty()) target.front() = fmt::to_string(fmt::join(addresses, ","));
+  if (run_id) target.insert(target.end(), {"--run", run_id->ToHex()});
   return target;
 }
 

@@ -171,9 +171,9 @@ std::string FindHistoryError(const Config& config, const RunHistory& history,
 
 std::string DescribeRefusedArguments(const WorkerOptions& options, const CommandCheck& check,
                                      const RunHistory& history) {
-  return fmt::format(
-      "{}\nUnless the run is going, its workers need --paused for that.",
-      DescribeRefusal(check, history, options.state_directory, GetForkTargetWithPeers(options)));
+  return fmt::format("{}\nUnless the run is going, its workers need --paused for that.",
+                     DescribeRefusal(check, history, options.state_directory,
+                                     GetForkTargetWithPeers(options, history.back().run_id)));
 }
 
 StartupRun ReadStartupRun(const WorkerOptions& options) {

@@ -31,6 +31,12 @@ Digest ComputeDirectoryId(const WorkerOptions& options) {
       Serialize(std::tuple(options.name, GetAdvertisedAddress(options, /*listen_port=*/0), path)));
 }
 
+std::vector<RosterEntry> ReadStoredRoster(const std::filesystem::path& state_directory) {
+  const std::optional<StoreMetadata> metadata = ReadMetadataOrCopy(state_directory);
+  if (!metadata) return {};
+  return NodeMetadata::ParseRoster(metadata->content, Digest());
+}
+
 void AddStoredRoster(const std::filesystem::path& state_directory, Digest directory_id,
                      RosterReport& report) try {
   const std::optional<StoreMetadata> metadata = ReadMetadataOrCopy(state_directory);

@@ -122,6 +122,51 @@ def test_advice_of_a_refused_start_runs(run, join):
     group.wait_for_status("a", lambda status: status["final_step"] == 2000000, "a has forked")
 
 
+def test_advice_of_a_refused_start_does_not_fork_another_run(run):
+    """The other run has the same secret, and the address of a."""
+    group = FixedAddressGroup(run, ENDLESS_RUN, "ab")
+    group.start_workers({"a": 0, "b": 1})
+    group.wait_for_step("b", 5)
+    group.kill("a")
+    group.kill("b")
+    group.start("b", 1, "--set=training.steps=2000000")
+    command = wait_until(lambda: re.search(r"^  \S+ fork .*\n", group.read_log("b"), re.MULTILINE),
+                         "b prints a command")[0]
+    group.kill("b")
+    for name in "ab":
+        shutil.rmtree(group.get_directory(name))
+    group.edit_config({"optimizer.learning_rate": 0.001})
+    group.start_workers({"a": 0, "b": 1})
+    for name in "ab":
+        group.wait_for_step(name, 5)
+    result = run_in_shell(command)
+    assert result.returncode == 1 and "--run" in result.stderr, result
+
+
+def test_fork_without_a_step_accepts_only_a_run_of_the_current_lineage(run):
+    directory = run.directory / "train"
+    run.configure([], {"training.steps": 10})
+    check_success(train(run))
+    fork_directory(directory, None, {"training.steps": 12}, ["--run=0"])
+    check_success(train(run))
+    fork_directory(directory, 10, {"training.steps": 14}, ["--force"])
+    result = run_fork(directory, None, {"training.steps": 16}, ["--run=1"])
+    assert result.returncode == 1 and "--run 1 is abandoned" in result.stderr, result
+    fork_directory(directory, None, {"training.steps": 16}, ["--run=0"])
+
+
+def test_fork_ignores_delayed_microbatches_that_update_delay_has_replaced(run):
+    directory = run.directory / "train"
+    run.configure([], {"training.steps": 4, "training.delayed_microbatches": 2})
+    check_success(train(run))
+    fork_directory(directory, None, {"training.update_delay": 1, "training.steps": 6})
+    check_success(train(run))
+    result = check_success(run_farpipe("fork", directory, run.config_path,
+                                       "--set=training.steps=8"))
+    assert "training.delayed_microbatches = 2, which an earlier fork has replaced" in result.stderr
+    check_success(train(run))
+
+
 def test_control_characters_of_a_path_are_escaped(run):
     run.configure([], {"data.train": ["\x1b[2Jtrain.bin"]})
     result = train(run)
@@ -203,6 +248,18 @@ def test_launch_reports_that_a_site_lacks_the_final_step(run, has_schedule):
     assert "The final step is only in site east" in run.log_path.read_text()
     run.configure(workers, settings)
     assert run.launch() == 0
+
+
+def test_repeated_launch_reports_that_a_site_lacks_the_final_step(run):
+    workers = [create_worker(f"{site}{stage}", stage, site)
+               for site in ["east", "central"] for stage in range(2)]
+    settings = {**FIXED_STAGES, "model.layers_per_stage": [1, 1], "training.steps": 10}
+    run.launch_and_check(workers, settings)
+    run.configure(workers[:2], settings)
+    assert run.launch() == 0
+    fork_directory(run.output_directory, None, {"training.steps": 20})
+    assert run.launch() == 5
+    assert run.launch() == 5
 
 
 def test_evaluate_names_an_unknown_setting_of_the_recorded_configuration(run, monkeypatch):

@@ -37,6 +37,19 @@ TEST_F(SharedAddressTrackerTest, AWorkerThatWasDeadAlreadyIsReplaced) {
   EXPECT_FALSE(tracker_.HasSharedAddress("b"));
 }
 
+TEST_F(SharedAddressTrackerTest, TheReplacementOfADeadWorkerHasNoSharedAddress) {
+  Update({{.name = "c", .sequence = 2, .address = "y:1"}, {"a"}}, seconds(1));
+  LoseWorkerB(seconds(2));
+  EXPECT_FALSE(tracker_.HasSharedAddress("c"));
+}
+
+TEST_F(SharedAddressTrackerTest, ASurvivorKeepsItsSharedAddressIfBothWereAlive) {
+  Update({{.name = "c", .sequence = 2, .address = "y:1"}, {"a"}}, seconds(1));
+  Update({{.name = "b", .sequence = 2, .address = "y:1"}, {"a"}}, seconds(1));
+  LoseWorkerB(seconds(2));
+  EXPECT_TRUE(tracker_.HasSharedAddress("c"));
+}
+
 TEST_F(SharedAddressTrackerTest, ANewRecordShowsThatAWorkerIsAlive) {
   Update({{.name = "b", .sequence = 2, .address = "y:1"}, {"a"}}, seconds(1));
   LoseWorkerB(seconds(2));

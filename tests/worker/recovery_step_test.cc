@@ -32,6 +32,15 @@ TEST(RecoveryStepTest, AnEasyBatchDoesNotLowerTheLimit) {
   EXPECT_EQ(FindRecoveryStep(history, {Step(100), Step(300)}), Step(300));
 }
 
+TEST(RecoveryStepTest, NoiseBetweenBatchesIsNotARise) {
+  LossHistory history;
+  for (int step = 1; step <= 1000; ++step) history.losses[Step(step)] = step % 2 == 0 ? 2 : 0.6;
+  EXPECT_EQ(FindRecoveryStep(history, {Step(700), Step(900)}), Step(900));
+  EXPECT_FALSE(HasRisenLoss(history, Step(700)));
+  for (int step = 601; step <= 1000; ++step) history.losses[Step(step)] += 0.1 * (step - 600);
+  EXPECT_TRUE(HasRisenLoss(history, Step(700)));
+}
+
 TEST(RecoveryStepTest, AForkToOtherDataDoesNotHideAnEarlierRise) {
   LossHistory history = CreateDivergingLosses();
   history.data_changes = {Step(400)};

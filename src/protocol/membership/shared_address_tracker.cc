@@ -8,6 +8,16 @@ namespace farpipe {
 
 void SharedAddressTracker::Update(const Membership& membership, Time now) {
   const size_t previous_count = overlaps_.size();
+  // A worker that is lost without a sign of life may have been dead when the other took its
+  // address.
+  for (const auto& [name, overlap] : overlaps_) {
+    if (overlap.is_confirmed || membership.FindReachable(name) != nullptr) continue;
+    const auto other = overlaps_.find(overlap.other);
+    if (other != overlaps_.end() && other->second.other == name &&
+        membership.FindReachable(overlap.other) != nullptr) {
+      other->second.is_confirmed = false;
+    }
+  }
   std::erase_if(overlaps_, [&](const auto& entry) {
     const auto& [name, overlap] = entry;
     const WorkerInfo* worker = membership.FindRecord(name);
