@@ -12,5 +12,6 @@ This also covers a restart of all workers with another `snapshot_every` or a hig
 
 **Limits.** A peer's rule counts from one commit interval and `kMaxUncommittedSteps` after the observer's last commit, because those steps may have been computed already.
 A rule that was in force once, ended and returns is not recorded again, so it can still cause the false alarm.
+See also [M527](bug-M527-late-observer-of-a-rule.md) and [S529](bug-S529-false-status-5.md).
 
 **Tests.** `RetainedSnapshotsTest`, `MixedRetentionTest.ReplacementsKnowTheSnapshotsThatARestartHasNotMadeDue`, `AMissingSnapshotThatWasDueAfterAChangeIsReportedAsUnmirrored` and `MixedRetentionTest.ASnapshotThatWasNeverDueIsNotReportedAsUnmirrored`.

@@ -17,12 +17,12 @@ bool WereAllMet(const std::vector<KnownWorker>& workers) {
   return std::ranges::all_of(workers, &KnownWorker::was_met);
 }
 
-// Holds for at most one of two halves. Both are sorted by name. A worker that has left has
-// restarted if it runs again, and so has not met this side since its start.
+// Both are sorted by name. A worker that has left has restarted if it runs again, and so has not
+// met this side since its start. So both halves win only if each has seen the other one leave.
 bool WinsTie(const std::vector<WorkerName>& voters,
              const std::vector<KnownWorker>& absent_workers) {
-  return !voters.empty() && WereAllMet(absent_workers) &&
-         (voters.front() < absent_workers.front().name ||
+  return !voters.empty() &&
+         ((WereAllMet(absent_workers) && voters.front() < absent_workers.front().name) ||
           std::ranges::all_of(absent_workers, &KnownWorker::has_left));
 }
 

@@ -79,7 +79,7 @@ struct Context {
   bool has_arithmetic_error = false;  // A job threw ArithmeticError, or a state changed in memory.
   // By the coordinator's measurements, this worker is too slow to lead or to coordinate.
   bool has_slow_cpu = false;
-  bool owns_archive = false;                // See Node::MarkArchiveOwner.
+  std::optional<Digest> owned_archive;      // See Node::MarkArchiveOwner.
   std::optional<MirrorCheck> leader_check;  // A new one of this worker, for FinishTracker.
   std::optional<MirrorCheck> mirror_check;  // Set while one is current. See FinishTracker.
   bool is_finished = false;                 // See FinishTracker.
@@ -105,6 +105,8 @@ struct Context {
   // What `retention` was before it lost a rule, whose worker may be about to pin its steps.
   std::optional<RetentionPolicy> retired_retention;
   std::optional<RetentionHistory> retention_history;  // Stored. Unset until the store is open.
+  // Stored. This worker's progress when it last reached all workers. Unset while it reaches them.
+  std::optional<RetentionChange> absence_start;
   // The run has finished with all its copies, so only what `retention` and the pins keep is needed.
   bool has_safe_end = false;
   PinTable pins{options.history};

@@ -149,11 +149,14 @@ const std::set<RetentionRule>& Node::GetPeerRules() const {
   return implementation_->context.retention.peer_rules;
 }
 
-void Node::MarkArchiveOwner() { implementation_->context.owns_archive = true; }
+void Node::MarkArchiveOwner(Digest archive_id) {
+  implementation_->context.owned_archive = archive_id;
+}
 
-bool Node::ReachesArchiveOwner() const {
-  return std::ranges::any_of(implementation_->membership.ListReachable(),
-                             &WorkerInfo::owns_archive);
+bool Node::ReachesArchiveOwner(Digest archive_id) const {
+  return std::ranges::any_of(
+      implementation_->membership.ListReachable(),
+      [&](const WorkerInfo* worker) { return worker->owned_archive == archive_id; });
 }
 
 Step Node::GetCommittedStep() const { return implementation_->ledger.GetCommittedStep(); }

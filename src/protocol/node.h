@@ -135,9 +135,10 @@ class Node {
   void AddPins(const PinSet& pins);
   // See RetentionPolicy::peer_rules.
   const std::set<RetentionRule>& GetPeerRules() const;
-  // Tells the other workers that this one's directory may add forks to the run's archive.
-  void MarkArchiveOwner();
-  bool ReachesArchiveOwner() const;
+  // Tells the other workers that this one's directory may add forks to the archive whose
+  // location has the digest `archive_id`.
+  void MarkArchiveOwner(Digest archive_id);
+  bool ReachesArchiveOwner(Digest archive_id) const;
   // Raises NodeOptions::max_stage_count, after disk space has been freed.
   void RaiseMaxStageCount(int count);
   // For a node that started without NodeOptions::dataset. `error` says why `dataset` is null.

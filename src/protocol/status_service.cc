@@ -142,6 +142,7 @@ void StatusService::ExchangeRosters() {
 
 void StatusService::ExchangeStatus() {
   roster_.TrackSharedAddresses();
+  roster_.TrackStaleRecords();
   ExchangeRosters();
   if (context_.now >= next_tracking_time_) {
     next_tracking_time_ = context_.now + kTrackingInterval;
@@ -206,7 +207,7 @@ void StatusService::AddSilentWorkers(RunStatus& status) const {
     if (record.is_draining) worker.state = kDrainingState;
     if (record.job_failure && record.disk_error.empty()) worker.error = record.job_failure->message;
   }
-  for (const RosterEntry& worker : roster_.ListAbsentWorkers()) {
+  for (const RosterEntry& worker : roster_.ListReportedWorkers()) {
     const bool is_excluded = excluded.contains(worker.name);
     const std::string* advice = FindOrNull(status.unaudited_exclusions, worker.name);
     const std::string cause = advice != nullptr ? *advice : "its results were wrong";

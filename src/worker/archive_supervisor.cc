@@ -71,12 +71,13 @@ Task<> ArchiveSupervisor::WatchNode(NodeRunner& runner) {
 
 // During an outage of the archive, a new worker cannot learn from it that its run is the original.
 Task<> ArchiveSupervisor::ShareOwnership(NodeRunner& runner) {
+  const Digest archive_id = ComputeDigest(Serialize(services_.options.config.runtime.archive));
   for (; !services_.exit.HasBegun(); co_await SleepFor(kWatchInterval)) {
     const std::function<bool()> inherit_ownership =
         std::bind_front(InheritArchiveOwnership, services_.options.state_directory,
-                        runner.node().ReachesArchiveOwner());
+                        runner.node().ReachesArchiveOwner(archive_id));
     if (!co_await RunInBackground(services_.background_thread, inherit_ownership)) continue;
-    if (!services_.exit.HasBegun()) runner.GetNodeForInput().MarkArchiveOwner();
+    if (!services_.exit.HasBegun()) runner.GetNodeForInput().MarkArchiveOwner(archive_id);
     co_return;
   }
 }

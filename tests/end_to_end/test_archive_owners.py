@@ -6,6 +6,7 @@ import pytest
 from archive_helpers import ArchivedCluster, list_archived_steps, list_keys
 from fork_helpers import (ALL_SNAPSHOTS, fork_directory, format_overrides, read_commits, run_fork,
                           train, train_commits)
+from known_bugs import expect_failure
 from launched_run import (ENDLESS_RUN, TIMEOUT_SECONDS, check_success, create_workers, read_tree,
                           run_farpipe, wait_until)
 from released_run_directories import StoredRun
@@ -193,3 +194,33 @@ def test_replacements_during_an_outage_archive_the_fork(run):
     status = cluster.wait_for_status("b", lambda status: status["archive"]["has_record"]
                                      or "a copy" in status["archive"]["error"], "b has listed it")
     assert status["archive"]["has_record"], status["archive"]["error"]
+
+
+def test_the_owner_of_another_archive_passes_on_no_ownership(run, archive):
+    """R521."""
+    cluster = ArchivedCluster(run, archive, {"a": (0, "east"), "b": (0, "east")},
+                              {**ENDLESS_RUN, **ALL_SNAPSHOTS, "model.layers_per_stage": [1]})
+    cluster.start("a", 0)
+    cluster.wait_for_archive("a", 10)
+    cluster.start("b", 0, f"--set=checkpoint.archive={run.directory}/unmounted/archive")
+    cluster.wait_for_step("b", 1)
+    cluster.wait_for_status("b", lambda status: status["archive"]["error"], "the listing fails")
+    cluster.wait_for_step("b", len(cluster.read_commits("a")) + 100)
+    assert not (cluster.get_directory("b") / "archive_owner").exists()
+
+
+def test_the_added_workers_of_a_drained_copy_are_not_forked(run, archive):
+    """R524."""
+    cluster = start_archived_worker(run, archive)
+    cluster.stop_workers("a")
+    run.output_directory = shutil.copytree(run.output_directory, run.directory / "copy")
+    cluster.start_workers(dict.fromkeys("ab", 0))
+    cluster.wait_for_step("b", len(cluster.read_commits("a")) + 10)
+    wait_until((cluster.get_directory("b") / "archive_owner").exists, "b has used the archive")
+    cluster.processes["a"].terminate()
+    cluster.wait_for_exit(["a"])
+    cluster.wait_for_step("b", len(cluster.read_commits("a")) + 10)
+    result = cluster.query("fork", "b", "--dry-run", "--force", "--fork-at", 5,
+                           *format_overrides(LOWER_RATE))
+    with expect_failure("R524"):
+        assert "is a copy" in result.stderr, result

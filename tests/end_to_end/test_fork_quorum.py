@@ -4,6 +4,7 @@ import shutil
 
 import pytest
 from fork_helpers import ALL_SNAPSHOTS, format_overrides, read_runs, run_fork
+from known_bugs import expect_failure
 from launched_run import ENDLESS_RUN, wait_until
 from worker_cluster import FixedAddressGroup
 
@@ -188,3 +189,19 @@ def test_parent_of_a_state_directory_is_no_output_directory(run, relative_path):
         (parent / relative_path / file_name).unlink()
     assert run_fork(parent, settings=LONGER_RUN).returncode == 1
     assert len(read_runs(parent / relative_path)) == 2
+
+
+def test_new_worker_with_its_own_commits_does_not_replace_a_lost_roster(run):
+    """F528."""
+    group = start_group(run)
+    group.stop_workers("a")
+    for file_name in ["metadata", "audit_findings"]:
+        (group.get_directory("a") / file_name).unlink()
+    group.start("d", 0, join="d")
+    group.wait_for_step("d", 5)
+    group.start("a", 0, join="d")
+    wait_for_training(group, "ad")
+    group.wait_for_step("d", len(group.read_commits("a")) + 10)
+    result = group.query("fork", "a", "--dry-run", *format_overrides(LONGER_RUN))
+    with expect_failure("F528"):
+        assert "add --force and --fork-at" in result.stderr, result

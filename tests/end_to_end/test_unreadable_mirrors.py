@@ -1,6 +1,8 @@
 """M520: a copy that has been written, but cannot be read, is no mirror."""
 
 import pytest
+from fork_helpers import ALL_SNAPSHOTS
+from launched_run import ENDLESS_RUN, TIMEOUT_SECONDS
 from test_end_evidence import (PINNED_STEP, WORKERS, forked_machines,  # noqa: F401
                                list_pinned_paths)
 from test_mirroring import machines  # noqa: F401
@@ -32,3 +34,18 @@ def test_status_names_a_disk_that_cannot_read_an_abandoned_pin(run, forked_machi
     forked_machines.faults.set_rules()
     forked_machines.wait_for_exits()
     forked_machines.export_step(["b1", "b1x"], PINNED_STEP, "--run", 0)
+
+
+def test_drain_is_incomplete_while_its_recipient_cannot_read_a_snapshot(machines):  # noqa: F811
+    """M523."""
+    machines.run.configure([], {**ENDLESS_RUN, **ALL_SNAPSHOTS, "model.layers_per_stage": [1],
+                                "runtime.grace_period_ms": 12000})
+    machines.faults.set_rules(f"read a0x/checkpoints/step{5:09} errno 5")
+    machines.start_workers("a0")
+    machines.wait_for_step("a0", 10)
+    machines.start_workers("a0x")
+    machines.wait_for_step("a0x", 10)
+    machines.processes["a0"].terminate()
+    machines.processes["a0"].wait(TIMEOUT_SECONDS)
+    last_line = (machines.run.directory / "a0.log").read_text().splitlines()[-1]
+    assert "Keep this state directory" in last_line, last_line

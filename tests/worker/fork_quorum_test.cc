@@ -122,6 +122,17 @@ TEST_F(ForkQuorumTest, HalfWithoutTheLowestNameBreaksTheTieOnlyIfTheOtherHasLeft
   EXPECT_EQ(FindRequiredOptions(), kNoOption);
 }
 
+// F530.
+TEST_F(ForkQuorumTest, RestartedHalfBreaksTheTieOnlyIfTheOtherHasLeft) {
+  AddReports("a", State::kTraining, "ac", "b");
+  quorum_.AddReport("c", {.workers = {{.name = "b", .is_second_hand = true}},
+                          .has_stored_roster = true,
+                          .is_running = true});
+  EXPECT_EQ(FindRequiredOptions(), kBothOptions);
+  quorum_.AddKnownWorker({.name = "b", .has_left = true});
+  EXPECT_EQ(FindRequiredOptions(), kStepOption);
+}
+
 TEST_F(ForkQuorumTest, RestartedReplacementsCountOnlyAgainstWorkersThatTheyHaveMet) {
   AddReports("a", State::kTraining, "abcde");
   for (const bool is_second_hand : {true, false}) {

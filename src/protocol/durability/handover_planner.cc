@@ -106,7 +106,10 @@ bool HandoverPlanner::PlanHandover(const StageView& view, Step common_step,
   bool is_handed_over = true;
   for (const StateView* state : states) {
     const WorkerInfo* target = FindTarget(view, *state);
-    is_handed_over &= !SelectStayingWorkers(state->disk_holders).empty();
+    // A snapshot or a pin counts once its holder has read it back.
+    const bool is_committed = state->info.step <= view.committed_step;
+    is_handed_over &=
+        !SelectStayingWorkers(is_committed ? state->verified_holders : state->disk_holders).empty();
     if (target == nullptr) continue;
     for (auto& [worker, sources] : orders) {
       std::erase_if(sources,

@@ -161,7 +161,7 @@ void LinkState::SetOwnCondition(bool ready, const std::string& disk_error) {
       own_record_.is_crash_looping == context_.IsCrashLooping() &&
       own_record_.is_lagging == context_.is_lagging &&
       own_record_.is_reserve == context_.is_reserve &&
-      own_record_.owns_archive == context_.owns_archive &&
+      own_record_.owned_archive == context_.owned_archive &&
       own_record_.retention_reports == retention_reports &&
       own_record_.is_draining == context_.is_draining &&
       own_record_.evidence_version == context_.evidence_version &&
@@ -185,7 +185,7 @@ void LinkState::SetOwnCondition(bool ready, const std::string& disk_error) {
   own_record_.is_crash_looping = context_.IsCrashLooping();
   own_record_.is_lagging = context_.is_lagging;
   own_record_.is_reserve = context_.is_reserve;
-  own_record_.owns_archive = context_.owns_archive;
+  own_record_.owned_archive = context_.owned_archive;
   own_record_.retention_reports = retention_reports;
   own_record_.is_draining = context_.is_draining;
   own_record_.evidence_version = context_.evidence_version;

@@ -55,13 +55,17 @@ bool WorkerRoster::MergeLossAge(const RosterRequest& request, bool has_commit) {
 bool WorkerRoster::MergeUpdate(RosterUpdate update) {
   for (RosterEntry& entry : update.entries) {
     entry.is_second_hand = true;
+    const auto known = std::ranges::find(restored_entries_, entry.name, &RosterEntry::name);
     const RetentionRule* rule = FindOrNull(update.rules, entry.name);
+    // For a known worker, the lack of a stored rule means that it has this worker's.
+    if (rule == nullptr && known == restored_entries_.end() && update.sender_rule) {
+      rule = &*update.sender_rule;
+    }
     if (rule == nullptr || !rule->IsValid() || *rule == context_.own_retention.GetRule() ||
         membership_.FindRecord(entry.name) != nullptr) {
       continue;
     }
     // ForgetWorker may have erased the rule of a worker that has left.
-    const auto known = std::ranges::find(restored_entries_, entry.name, &RosterEntry::name);
     if (known != restored_entries_.end() && known->has_left) continue;
     context_.differing_rules.try_emplace(entry.name, *rule);
   }
@@ -101,7 +105,7 @@ void WorkerRoster::ForgetWorker(const WorkerName& name) {
 }
 
 RosterUpdate WorkerRoster::AnswerRequest(const RosterRequest& request) const {
-  std::vector<RosterEntry> entries = ListAbsentWorkers();
+  std::vector<RosterEntry> entries = ListAbsentWorkers(/*includes_replaced=*/true);
   std::erase_if(entries, [&](const RosterEntry& entry) {
     return !request.includes_restored && membership_.FindRecord(entry.name) == nullptr &&
            !context_.differing_rules.contains(entry.name);
@@ -112,9 +116,27 @@ RosterUpdate WorkerRoster::AnswerRequest(const RosterRequest& request) const {
   for (const RosterEntry& entry : update.entries) {
     if (const RetentionRule* rule = FindOrNull(context_.differing_rules, entry.name)) {
       update.rules[entry.name] = *rule;
+    } else if (MayBeForgotten(entry.name)) {
+      update.rules[entry.name] = {};
+    } else {
+      update.sender_rule = context_.own_retention.GetRule();
     }
   }
   return update;
+}
+
+// A neighbour sends the records of lost workers until its sessions with them have timed out.
+void WorkerRoster::TrackStaleRecords() {
+  std::erase_if(unmet_names_,
+                [&](const WorkerName& name) { return membership_.FindReachable(name) != nullptr; });
+  if (!join_time_ && membership_.ListReachable().size() > 1) join_time_ = context_.now;
+  const Duration max_record_age = 4 * milliseconds(context_.options.settings.peer_timeout_ms);
+  if (has_stored_entries_ || !join_time_ || context_.now > *join_time_ + max_record_age) return;
+  for (const WorkerInfo* worker : membership_.ListUnreachable()) {
+    if (!worker->is_draining && !membership_.HasNeighbor(worker->name, context_.GetName())) {
+      unmet_names_.insert(worker->name);
+    }
+  }
 }
 
 void WorkerRoster::UpdateLostEntries() {
@@ -156,13 +178,16 @@ bool WorkerRoster::HasLostHost(Stage stage) const {
   });
 }
 
+// A stored entry does not say why its worker has left.
+bool WorkerRoster::MayBeForgotten(const WorkerName& name) const {
+  if (const WorkerInfo* worker = membership_.FindRecord(name)) return IsForgotten(*worker);
+  const auto known = std::ranges::find(restored_entries_, name, &RosterEntry::name);
+  return known != restored_entries_.end() && known->has_left;
+}
+
 bool WorkerRoster::IsForgotten(const WorkerInfo& worker) const {
   const uint64_t* incarnation = FindOrNull(forgotten_incarnations_, worker.name);
   return incarnation != nullptr && *incarnation == worker.incarnation;
-}
-
-std::vector<RosterEntry> WorkerRoster::ListAbsentWorkers() const {
-  return ListAbsentWorkers(/*includes_replaced=*/false);
 }
 
 std::vector<RosterEntry> WorkerRoster::ListAbsentWorkers(bool includes_replaced) const {
@@ -201,14 +226,27 @@ std::vector<RosterEntry> WorkerRoster::ListAbsentWorkers(bool includes_replaced)
   return listed_entries;
 }
 
+std::vector<RosterEntry> WorkerRoster::ListReportedWorkers() const {
+  std::vector<RosterEntry> entries = ListAbsentWorkers();
+  if (context_.differing_rules.empty()) return entries;
+  for (RosterEntry& entry : ListAbsentWorkers(/*includes_replaced=*/true)) {
+    if (context_.differing_rules.contains(entry.name) &&
+        std::ranges::count(entries, entry.name, &RosterEntry::name) == 0) {
+      entries.push_back(std::move(entry));
+    }
+  }
+  return entries;
+}
+
 RosterReport WorkerRoster::CreateReport() const {
   RosterReport report{.has_stored_roster = has_stored_entries_,
                       .is_lost = GetLossAge().has_value()};
   for (const RosterEntry& entry : ListEntriesToStore()) {
+    const bool had_record =
+        membership_.FindRecord(entry.name) != nullptr || lost_entries_.contains(entry.name);
     report.workers.push_back({.name = entry.name,
                               .address = entry.address,
-                              .was_met = membership_.FindRecord(entry.name) != nullptr ||
-                                         lost_entries_.contains(entry.name),
+                              .was_met = had_record && !entry.is_second_hand,
                               .has_left = entry.has_left,
                               .is_second_hand = entry.is_second_hand});
   }
@@ -231,6 +269,7 @@ std::vector<RosterEntry> WorkerRoster::ListEntriesToStore() const {
   }
   for (RosterEntry& entry : entries) {
     if (lost_entries_.contains(entry.name)) entry.is_second_hand = false;
+    entry.is_second_hand |= unmet_names_.contains(entry.name);
     entry.hosted_stages.clear();
     if (shared_addresses_.HasSharedAddress(entry.name)) entry.address.clear();
     entry.absence_ms -= entry.absence_ms % kStoredAbsenceUnitMs;

@@ -30,12 +30,17 @@ class WorkerRoster {
   // Also maintains Context::forgotten_workers and Context::unseen_worker_count.
   void UpdateAbsences();
   void TrackSharedAddresses() { shared_addresses_.Update(membership_, context_.now); }
+  // Maintains `unmet_names_`. Call it in every round.
+  void TrackStaleRecords();
   // Whether another process has reported the loss of a host of `stage` that this one has never met.
   bool HasLostHost(Stage stage) const;
   // Sets RosterEntry::has_left. It does nothing unless `name` is an unreachable worker.
   void ForgetWorker(const WorkerName& name);
   // Omits the workers that have been replaced or retired, unless their stage has no replica.
-  std::vector<RosterEntry> ListAbsentWorkers() const;
+  // With `includes_replaced`, it lists those whose address another one has now, as having left.
+  std::vector<RosterEntry> ListAbsentWorkers(bool includes_replaced = false) const;
+  // Also lists the replaced workers whose rules still apply, which `farpipe forget` must find.
+  std::vector<RosterEntry> ListReportedWorkers() const;
   // Sets the fields `workers`, `has_stored_roster` and `is_lost`.
   RosterReport CreateReport() const;
 
@@ -54,8 +59,8 @@ class WorkerRoster {
  private:
   bool MergeEntries(const std::vector<RosterEntry>& entries);
   void UpdateLostEntries();
+  bool MayBeForgotten(const WorkerName& name) const;
   bool IsForgotten(const WorkerInfo& worker) const;
-  std::vector<RosterEntry> ListAbsentWorkers(bool includes_replaced) const;
 
   Context& context_;
   const Membership& membership_;
@@ -65,9 +70,12 @@ class WorkerRoster {
   std::map<WorkerName, Time> loss_times_;
   // The forgotten processes of which the membership has a record. A later one is a member again.
   std::map<WorkerName, uint64_t> forgotten_incarnations_;
-  // The workers that this process has met and lost, with the time of the loss. They outlast the
-  // records that the membership evicts.
+  // The workers whose records this process has had and lost, with the time of the loss. They
+  // outlast the records that the membership evicts.
   std::map<WorkerName, std::pair<RosterEntry, Time>> lost_entries_;
+  std::optional<Time> join_time_;  // When this process first reached another worker.
+  // The unreachable workers that may have left before this one joined, although it has had records.
+  std::set<WorkerName> unmet_names_;
   std::optional<Time> roster_loss_time_;
   uint64_t merge_version_ = 0;
   // If so, it takes no entries from other disks: an old one would bring back retired workers.

@@ -92,11 +92,11 @@ struct WorkerInfo {
   bool is_fetching_log = false;        // See Context::is_fetching_log.
   bool is_crash_looping = false;       // See Context::interrupted_process_count.
   bool is_paused = false;              // See NodeOptions::is_paused.
-  bool is_draining = false;   // See Drainer. Once it is unreachable, it has left the cluster.
-  bool is_lagging = false;    // See Context::is_lagging.
-  bool is_reserve = false;    // See Context::is_reserve.
-  bool owns_archive = false;  // See Context::owns_archive.
-  FARPIPE_MESSAGE(WorkerInfo, owns_archive, is_reserve, is_paused, is_draining, is_lagging, name,
+  bool is_draining = false;  // See Drainer. Once it is unreachable, it has left the cluster.
+  bool is_lagging = false;   // See Context::is_lagging.
+  bool is_reserve = false;   // See Context::is_reserve.
+  std::optional<Digest> owned_archive;  // See Node::MarkArchiveOwner.
+  FARPIPE_MESSAGE(WorkerInfo, owned_archive, is_reserve, is_paused, is_draining, is_lagging, name,
                   sequence, incarnation, stage, site, address, has_home_stage, hosted_stages,
                   max_stage_count, ready, disk_error, has_data, link_throughputs, relative_speed,
                   boundary_creep, train_token_count, machine_id, has_slow_network, has_slow_cpu,
@@ -186,9 +186,11 @@ struct RosterRequest {
 
 struct RosterUpdate {
   std::vector<RosterEntry> entries;
-  std::map<WorkerName, RetentionRule> rules;  // Of `entries`. See Context::differing_rules.
+  // Of `entries`. See Context::differing_rules. That of a forgotten worker is invalid.
+  std::map<WorkerName, RetentionRule> rules;
+  std::optional<RetentionRule> sender_rule;  // That of the other `entries`, if there are any.
   std::set<RetentionChange> retention_changes;
-  FARPIPE_MESSAGE(RosterUpdate, entries, rules, retention_changes)
+  FARPIPE_MESSAGE(RosterUpdate, entries, rules, sender_rule, retention_changes)
 };
 
 // Describes a payload that the receiver returns at once. See NetworkProber.

@@ -94,6 +94,7 @@ void StageView::CollectStates(const Context& context, const Ledger& ledger,
       if (entry.info.stage == stage && ledger.IsValid(entry.info, entry.epoch)) {
         StateView& state = get_variant(entry.info);
         state.disk_holders.push_back(&holder);
+        if (!unconfirmed_steps.contains(entry.info.step)) state.verified_holders.push_back(&holder);
         if (ContainsValue(inventory.unresumable_steps, entry.info.step)) continue;
         state.resumable_holders.push_back(&holder);
         if (can_export && !unconfirmed_steps.contains(entry.info.step)) {

@@ -35,6 +35,8 @@ struct StateView {
   // Those of `disk_holders` from which `export` would succeed: the disk works, and has the verified
   // state, its commit and the tokenizer.
   std::vector<const WorkerInfo*> confirmed_holders;
+  // Those of `disk_holders` that do not list the step in Inventory::unconfirmed_steps.
+  std::vector<const WorkerInfo*> verified_holders;
 
   // Orders the holders for `target`: nearest first, and differently for each target.
   StateSource CreateSource(const WorkerInfo& target) const;

@@ -94,6 +94,7 @@ void NodeMetadata::OnStoreOpened(ByteSpan bytes, bool is_lost) {
   context_.resumed_stages = saved_.guest_stages;
   // If a reachable worker has another rule by now, PolicyMerger must see that change.
   for (const auto& [name, rule] : saved_.differing_rules) context_.differing_rules[name] = rule;
+  context_.absence_start = saved_.absence_start;
   if (saved_.roster_loss_age_ms) roster_.SetLossAge(*saved_.roster_loss_age_ms);
   saved_name_hashes_ = ComputeNameHashes(saved_.roster);
   roster_.RestoreEntries(std::exchange(saved_.roster, {}));
@@ -120,6 +121,7 @@ void NodeMetadata::SaveChanges(bool is_urgent) {
   contents.differing_rules = context_.differing_rules;
   contents.roster_loss_age_ms = roster_.GetLossAge();
   contents.retention_history = context_.retention_history.value_or(RetentionHistory());
+  contents.absence_start = context_.absence_start;
   // A worker's first rule needs no write of its own.
   const bool is_history_saved = contents.retention_history == saved_.retention_history ||
                                 contents.retention_history.known_rules.size() == 1;
@@ -134,6 +136,7 @@ void NodeMetadata::SaveChanges(bool is_urgent) {
   const bool are_findings_saved =
       is_history_saved && is_loss_saved && contents.guest_stages == saved_.guest_stages &&
       contents.differing_rules == saved_.differing_rules &&
+      contents.absence_start == saved_.absence_start &&
       contents.invalidations == saved_.invalidations && contents.suspicions == saved_.suspicions &&
       contents.interrupted_process_count == saved_.interrupted_process_count &&
       contents.hung_job_name == saved_.hung_job_name &&

@@ -76,10 +76,11 @@ class NodeMetadata {
     std::map<WorkerName, RetentionRule> differing_rules;
     std::optional<int64_t> roster_loss_age_ms;  // See WorkerRoster::GetLossAge.
     RetentionHistory retention_history;
+    std::optional<RetentionChange> absence_start;  // See Context::absence_start.
     FARPIPE_MESSAGE(Contents, invalidations, addresses, suspicions, guest_stages, roster,
                     directory_id, legacy_unaudited_step, hung_job_name, interrupted_process_count,
                     unaudited_steps, machine_key, known_sites, differing_rules, roster_loss_age_ms,
-                    retention_history)
+                    retention_history, absence_start)
   };
 
   // Omits the addresses, also in the roster, if they were stored under another `directory_id`.

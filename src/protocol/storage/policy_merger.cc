@@ -14,12 +14,42 @@ void PolicyMerger::OnStoreOpened(RetentionHistory history) {
   const Step log_end = ledger_.GetDurableStep();
   if (history.known_rules.empty()) unobserved_step_ = log_end;
   context_.retention_history = std::move(history);
-  RecordRules(context_.retention, log_end);
+  start_progress_ = {context_.run_index, log_end, log_end};
+  next_update_time_ = Time::min();
+  RecordRules(context_.retention);
 }
 
-void PolicyMerger::RecordRules(const RetentionPolicy& policy, Step last_step) {
+RetentionChange PolicyMerger::CreateChange() const {
+  const Step log_end = ledger_.GetDurableStep();
+  return {context_.run_index, log_end + context_.retention.commit_every + kMaxUncommittedSteps,
+          log_end};
+}
+
+void PolicyMerger::TrackAbsences() {
   if (!context_.retention_history) return;
-  const RetentionChange change{context_.run_index, last_step, ledger_.GetDurableStep()};
+  if (!std::ranges::all_of(roster_.ListAbsentWorkers(), &RosterEntry::has_left)) {
+    if (!start_progress_) start_progress_ = CreateChange();
+    // It is stored only once a restart would otherwise record a later step.
+    const bool has_advanced = context_.run_index != start_progress_->run_index ||
+                              ledger_.GetDurableStep() > start_progress_->last_step;
+    if (!context_.absence_start && has_advanced) context_.absence_start = start_progress_;
+    reconnection_time_.reset();
+    return;
+  }
+  // The records and rosters of the workers that return do not arrive all at once.
+  if (!reconnection_time_) reconnection_time_ = context_.now;
+  if (context_.now >=
+      *reconnection_time_ + milliseconds(context_.options.settings.peer_timeout_ms)) {
+    context_.absence_start.reset();
+    start_progress_.reset();
+  }
+}
+
+// A new rule may have been in force on other workers for as long as this one has not reached them.
+void PolicyMerger::RecordRules(const RetentionPolicy& policy) {
+  if (!context_.retention_history) return;
+  const RetentionChange change =
+      context_.absence_start.value_or(start_progress_.value_or(CreateChange()));
   context_.retention_history->AddRules(
       policy, change.commit_step > unobserved_step_ ? std::optional(change) : std::nullopt);
 }
@@ -60,7 +90,8 @@ void PolicyMerger::UpdateDifferingRules() {
         rule.max_history_count));
   }
   if (rules.empty()) return;
-  const std::vector<RosterEntry> absent_workers = roster_.ListAbsentWorkers();
+  const std::vector<RosterEntry> absent_workers =
+      roster_.ListAbsentWorkers(/*includes_replaced=*/true);
   for (auto entry = rules.begin(); entry != rules.end();) {
     const auto& [name, rule] = *entry;
     const bool is_absent = rule != own_rule && !context_.forgotten_workers.contains(name) &&
@@ -88,6 +119,7 @@ bool PolicyMerger::UpdatePolicy() {
       context_.differing_rules == merged_rules_ && context_.now < next_update_time_) {
     return false;
   }
+  TrackAbsences();
   UpdateDifferingRules();
   merged_rules_ = context_.differing_rules;
   ExpireRetiredPolicy();
@@ -108,11 +140,11 @@ bool PolicyMerger::UpdatePolicy() {
     retirement_deadline_ = context_.now + kPinTimeout;
   }
   const bool is_uniform = policy.peer_rules.empty() && !context_.retired_retention;
-  next_update_time_ = is_uniform ? Time::max() : context_.now + kRefreshInterval;
+  const bool awaits_workers = context_.absence_start || start_progress_;
+  next_update_time_ = is_uniform && !awaits_workers ? Time::max() : context_.now + kRefreshInterval;
   policy.stop_step = context_.retention.stop_step;
   if (!is_changed) return false;
-  RecordRules(policy,
-              ledger_.GetDurableStep() + context_.retention.commit_every + kMaxUncommittedSteps);
+  RecordRules(policy);
   context_.retention = std::move(policy);
   return true;
 }

@@ -31,8 +31,12 @@ class PolicyMerger {
   void UpdateDifferingRules();
   // Returns whether `rule` may replace the stored rule of worker `name`, whose steps it pins first.
   bool RetireRule(const WorkerName& name, const RetentionRule& rule);
-  // Maintains Context::retention_history. See RetentionChange for `last_step`.
-  void RecordRules(const RetentionPolicy& policy, Step last_step);
+  // The progress of this worker now, without `previous_rules`.
+  RetentionChange CreateChange() const;
+  // Maintains Context::absence_start and `start_progress_`.
+  void TrackAbsences();
+  // Maintains Context::retention_history.
+  void RecordRules(const RetentionPolicy& policy);
   void ExpireRetiredPolicy();
 
   Context& context_;
@@ -46,6 +50,9 @@ class PolicyMerger {
   Time retirement_deadline_ = Time::min();            // Of Context::retired_retention.
   std::set<RetentionRule> reported_rules_;
   Step unobserved_step_;  // Up to this one, the rules in force are unknown.
+  // The progress at this process's start, or at that of an absence. Unset while it reaches all.
+  std::optional<RetentionChange> start_progress_;
+  std::optional<Time> reconnection_time_;  // Since then, no worker has been absent.
 };
 
 }  // namespace farpipe

@@ -214,6 +214,24 @@ TEST_F(MixedRetentionTest, ReplacementsKeepTheRuleOfOneOfTwoAbsentWorkers) {
   EXPECT_TRUE(StoresStep("c2", 10));
 }
 
+// M526.
+TEST_F(MixedRetentionTest, ReplacementsKeepTheRuleThatAnAbsentWorkerSharedWithForgottenOnes) {
+  LengthenRun();
+  Cluster& cluster = StartCluster({}, {});
+  cluster.RunUntilCommit(Step(25));
+  cluster.KillWorker(cluster.GetMachine("d"));
+  cluster.RunFor(10s);
+  ReplaceWorkers({"a", "b", "c"});
+  for (const char* name : {"a2", "b2", "c2"}) {
+    for (const char* retired_name : {"a", "b", "c"}) {
+      cluster.GetMachine(name).process->GetNode().ForgetWorker(retired_name);
+    }
+  }
+  cluster.RunFor(90s);
+  EXPECT_TRUE(StoresStep("a2", 10));
+  EXPECT_TRUE(StoresStep("c2", 10));
+}
+
 TEST_F(MixedRetentionTest, ForgettingAWorkerEndsItsRuleAfterARestartOfAllOthers) {
   LengthenRun();
   Cluster& cluster = StartClusterWithOneHigherCount();
@@ -289,6 +307,46 @@ TEST_F(MixedRetentionTest, AMissingSnapshotThatWasDueAfterAChangeIsReportedAsUnm
   EXPECT_TRUE(machine.outcome.value().is_unmirrored);
   EXPECT_THAT(machine.outcome.value().message, testing::HasSubstr("Step 10, 42 is not mirrored"));
 }
+
+class LateRuleTest : public MixedRetentionTest, public testing::WithParamInterface<bool> {};
+
+// M527. The parameter says whether the side of `b` restarts during the partition.
+TEST_P(LateRuleTest, SnapshotsThatOnlyTheOtherSideHasKeptAreReportedAsUnmirrored) {
+  LengthenRun(240);
+  Cluster& cluster = StartCluster({"a", "b", "c", "d"}, kLowSettings);
+  // A third site mirrors what west commits during the partition.
+  for (const auto& [name, stage] : {std::pair("e", 0), std::pair("f", 1)}) {
+    Machine& machine = cluster.AddMachine({name, stage, "north"});
+    machine.settings = kLowSettings;
+    cluster.StartWorker(machine);
+  }
+  cluster.RunUntilCommit(Step(15));
+  WorkerConfig worker = cluster.GetMachine("a").worker;
+  worker.name = "h";
+  Machine& joiner = cluster.AddMachine(std::move(worker));
+  cluster.IsolateSite("east");
+  cluster.StartWorker(joiner);
+  Machine& observer = cluster.GetMachine("b");
+  const auto has_step = [](Machine& machine) {
+    return machine.process->GetNode().GetCommittedStep() >= Step(100);
+  };
+  ASSERT_TRUE(cluster.RunUntil([&] { return has_step(observer) && has_step(joiner); }, 900s));
+  if (GetParam()) {
+    for (const char* name : {"b", "d", "e", "f"}) RestartWorker(name, kLowSettings);
+    cluster.RunFor(10s);
+  }
+  ASSERT_TRUE(StoresStep("a", 70));
+  cluster.HealNetwork();
+  ASSERT_TRUE(
+      cluster.RunUntil([&] { return !observer.process->GetNode().GetPeerRules().empty(); }, 60s));
+  for (const char* name : {"a", "c", "h"}) cluster.KillWorker(cluster.GetMachine(name));
+  ASSERT_TRUE(cluster.RunUntil([&] { return observer.outcome.has_value(); }, 900s));
+  ASSERT_FALSE(StoresStep("b", 70));
+  EXPECT_THAT(observer.outcome.value().message, testing::HasSubstr("70"));
+  EXPECT_TRUE(observer.outcome.value().is_unmirrored);
+}
+
+INSTANTIATE_TEST_SUITE_P(Restart, LateRuleTest, testing::Bool());
 
 TEST_F(MixedRetentionTest, ASlowDiskDeletesWhatAShortForkHasAbandonedBeforeItsWorkerExits) {
   Cluster& cluster = StartCluster({"a", "b", "c", "d"}, CreateSettings(2));
