@@ -11,3 +11,5 @@
 **Cost.** One flooded flag, which fits the padding of `WorkerInfo`.
 
 **Test.** `test_replacements_during_an_outage_archive_the_fork`.
+
+**Limit.** The uploads still stop if the last owner dies before a new worker has written `archive_owner`. The test waits for that file before its fault.

@@ -222,5 +222,6 @@ def test_the_added_workers_of_a_drained_copy_are_not_forked(run, archive):
     cluster.wait_for_step("b", len(cluster.read_commits("a")) + 10)
     result = cluster.query("fork", "b", "--dry-run", "--force", "--fork-at", 5,
                            *format_overrides(LOWER_RATE))
+    assert result.returncode == 0 or "is a copy" in result.stderr, result
     with expect_failure("R524"):
         assert "is a copy" in result.stderr, result

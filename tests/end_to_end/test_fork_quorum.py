@@ -203,5 +203,6 @@ def test_new_worker_with_its_own_commits_does_not_replace_a_lost_roster(run):
     wait_for_training(group, "ad")
     group.wait_for_step("d", len(group.read_commits("a")) + 10)
     result = group.query("fork", "a", "--dry-run", *format_overrides(LONGER_RUN))
+    assert result.returncode == 0 or "add --force and --fork-at" in result.stderr, result
     with expect_failure("F528"):
         assert "add --force and --fork-at" in result.stderr, result

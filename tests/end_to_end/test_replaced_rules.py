@@ -17,8 +17,13 @@ def test_a_replaced_worker_keeps_its_rule_until_it_is_forgotten(run):
     group.addresses["c"] = group.get_address("a")
     group.start("c", 0, join="b")
     group.wait_for_step("c", len(group.read_commits("b")) + 10)
-    status = group.wait_for_status("b", lambda status: sorted(
-        worker["name"] for worker in status["workers"]) == ["b", "c"], "c has replaced a")
-    assert [worker["name"] for worker in status["departed_workers"]] == ["a"]
+
+    def list_names(status):
+        return [sorted(worker["name"] for worker in status[key])
+                for key in ("workers", "departed_workers")]
+
+    group.wait_for_status("b", lambda status: list_names(status) == [["b", "c"], ["a"]],
+                          "c has replaced a, which is listed as departed")
     check_success(group.query("forget", "b", "a"))
-    assert not group.read_status("b")["departed_workers"]
+    group.wait_for_status("b", lambda status: list_names(status) == [["b", "c"], []],
+                          "a is forgotten")

@@ -1,8 +1,10 @@
 """M520: a copy that has been written, but cannot be read, is no mirror."""
 
+import re
+
 import pytest
 from fork_helpers import ALL_SNAPSHOTS
-from launched_run import ENDLESS_RUN, TIMEOUT_SECONDS
+from launched_run import ENDLESS_RUN, TIMEOUT_SECONDS, wait_until
 from test_end_evidence import (PINNED_STEP, WORKERS, forked_machines,  # noqa: F401
                                list_pinned_paths)
 from test_mirroring import machines  # noqa: F401
@@ -45,6 +47,9 @@ def test_drain_is_incomplete_while_its_recipient_cannot_read_a_snapshot(machines
     machines.wait_for_step("a0", 10)
     machines.start_workers("a0x")
     machines.wait_for_step("a0x", 10)
+    recipient_log = machines.run.directory / "a0x.log"
+    wait_until(lambda: re.search(rf"cannot read .*step{5:09}", recipient_log.read_text()),
+               "a0x has failed to read step 5")
     machines.processes["a0"].terminate()
     machines.processes["a0"].wait(TIMEOUT_SECONDS)
     last_line = (machines.run.directory / "a0.log").read_text().splitlines()[-1]
