@@ -78,6 +78,8 @@ simulate:
 	build/tests/simulation/simulate --count 200 --divided-updates --faulty-machine
 	build/tests/simulation/simulate --count 150 --segmented-updates
 	build/tests/simulation/simulate --count 40 --segmented-updates --lost-sites
+	build/tests/simulation/simulate --count 200 --partial-delay
+	build/tests/simulation/simulate --count 60 --partial-delay --lost-sites
 
 fuzz:
 	@scripts/install_packages.sh build test fuzz
