@@ -527,8 +527,8 @@ those from 400 on in 074dfce0, and those from 500 on in the later work. [promise
 |F520|fixed|P366|Workers forgot all but 128 absent workers after 10 minutes, so a large minority counted as a fork's majority|
 |S510|fixed|P13|`launch` exited with 0, and printed nothing, when its workers ended with status 5. With `--faults` it warns and still exits with 0 ([journal](bug-S510-launch-hides-status-5.md))|
 |S511|fixed|-|`evaluate` aborted with a corrupted heap if `resolved_config.toml` had an unknown setting, through a bug of GCC 12 ([journal](bug-S511-evaluate-aborts.md))|
-|F530|fixed|P362|A fork from a machine with an outdated copy of the data ignored that the workers could not open their new files|
-|S531|fixed|P49|The advice after a divergence read the losses of an abandoned run from a removed worker's directory|
+|F533|fixed|P362|A fork from a machine with an outdated copy of the data ignored that the workers could not open their new files|
+|S532|fixed|P49|The advice after a divergence read the losses of an abandoned run from a removed worker's directory|
 
 ## Promises that conflict
 

@@ -1,4 +1,4 @@
-# S531: the advice after a divergence read an abandoned run's losses
+# S532: the advice after a divergence read an abandoned run's losses
 
 **Found by** an independent model that tested the fix of S404, which caused it.
 

@@ -1,4 +1,4 @@
-# F530: an outdated copy of the data hid that the workers could not open theirs
+# F533: an outdated copy of the data hid that the workers could not open theirs
 
 **Found by** an independent model that tested the fix of F505.
 
