@@ -31,6 +31,10 @@ def test_dead_worker_with_a_copied_advertised_address_raises_an_alert(run):
     group.start("c", 1, "--advertise", group.get_address("b"))
     group.wait_for_step("c", len(group.read_commits("a")) + 10)
     group.wait_for_status("a", lambda status: len(status["workers"]) == 3, "a lists c")
+    # The roster's entry in MessagePack: the name, the stage, the site and an empty address.
+    paths = [group.get_directory(name) / "metadata" for name in "ab"]
+    wait_until(lambda: all(path.exists() and b"\xa1c\x01\xa4east\xa0" in path.read_bytes()
+                           for path in paths), "a and b have stored that c shares its address")
     group.kill("c")
     group.wait_for_step("a", len(group.read_commits("a")) + 10)
     group.wait_for_status("a", lambda status: list_unreachable_workers(status) == ["c"],
