@@ -501,3 +501,32 @@ Models that wrote none of these changes read the diffs. Rows that they found wea
 | The simulator's `FindCommittingStep` | It allowed a commit ahead of `commit_every` for 10 s after a drain. Seed 1660 has steps of 8 s, and its leaders had ordered step 7 during the drain, two steps ahead. The checker took that commit for one of step 8, which had no copies yet. It now also allows the two steps after the last one that was computed before a drain ended | None. An independent review found the product right, and the check of copies as strict. The check of the interval is slightly looser: a replay after a drain may commit any of those steps early. Recording each drain's range of steps would close that |
 | `test_drain_hands_over_a_new_pin_of_an_abandoned_step` | It also accepts M506's last line, which names an unlisted step | None. That line also needs the complete handover, and the export is checked as before |
 | `test_a_replica_behind_a_slow_link_loses_its_stage` | Its limit of 6 updates assumed one order of the starts. It now omits the backlog of a late replica, for which no commit waits, and the steps that an early one computes itself | A new `WithdrawalTest` has the limit of 6 for the latter, in one order. The test with real processes remains looser there |
+
+## The speed work of issue 52, and the fixes beside it
+
+A model that had written none of these changes read them. It ran nothing.
+
+| test | change | verdict |
+| --- | --- | --- |
+| `test_a_run_survives_the_loss_of_all_disks_twice` | It takes the lowest step that any member has restored, instead of worker a's. No member may compute an earlier step | As strict in effect. The lowest step could hide one member's restore of an abandoned step, but every member's commits are still compared with the trainer's. The second check is stricter |
+| `test_standbys_take_over_and_give_back` | It waits for the line of the site, which one `status` had to have. Every reply must have that line or "Without a site:" | Slightly looser, and rightly so: the old check needed every leader to answer within 500 ms. The faults and their checks are the same |
+| `test_tarball_prepares_and_trains_from_any_directory` | One command runs without `LD_PRELOAD` | As strict |
+| `test_step_names_the_abandoned_pin_after_a_later_fork` | The first two runs are finite, and are forked while paused. An assertion that step 150 is retained replaces the bound of step 350 | As strict for F53, by reading. Its first two forks are no longer live ones |
+| `test_replacements_during_an_outage_archive_the_fork` | No longer an expected failure. It waits for b's `archive_owner` file before it kills a | The same assertion, but **the fault comes later**. The old program fails at the wait. The loss of the last owner before a new worker has written that file is untested, and still stops the uploads |
+| `test_worker_without_both_copies_of_its_roster_does_not_fork_alone`, `test_replacements_do_not_complete_a_majority` | No longer expected failures. They check longer texts, and that no fork exists. The first adds a restart and the peers' return | Stricter |
+| `MixedRetentionTest.ReplacementsKeepTheRuleOfOneOfTwoAbsentWorkers`, `ASnapshotThatWasNeverDueIsNotReportedAsUnmirrored` | No longer expected failures. The first checks both replacements | Stricter. A new test checks that a snapshot that was due is still reported |
+| `test_open_reports.py`, now `test_reports_and_advice.py` | Six expected failures now pass. A shell runs the advice, the dead worker must raise its alert also after a restart, and `plan` must fail | Stricter |
+| `test_verify_accepts_a_complete_sum_that_no_commit_used`, `test_an_abandoned_replay_with_a_faulty_worker_is_no_violation`, two new `VerifierTest`s | The fix of H14 and H271 was undone. The first two are expected failures again, and the others are removed with it | As strict as before the attempt |
+| `test_scenario`, `RunVariantTest`, `FoldVariantTest`, `StageFoldsTest.MemoryStaysWithinItsEstimates`, `ExpectSameBitsEverywhere` | More cases: delayed microbatches, 7-bit products, and both tunings | Stricter. The earlier cases and tolerances are the same |
+| `kExpectedFingerprint` | A new value, because the fingerprint now includes 7-bit products | As strict. The review did not recompute either value |
+| `test_pytorch_reference.py` | The reference trainer selects the weights of a step, and has two more variants | As strict. Without delayed microbatches, its arithmetic is the same |
+| `DrawRun`, `DrawSiteLossRun`, `CreateRandomFork` | The caller's overrides now come last. A fork of a run with delayed microbatches may change their count | As strict. Existing seeds draw the same runs and faults |
+| `test_empty_workers_start_no_run_while_a_join_address_is_away` | No longer an expected failure. It also checks the advice, and follows it | Stricter. It observes for as long |
+| `test_replacements_that_start_first_wait_for_the_stored_run` | The new text of the wait | As strict |
+| `Workers`, `FaultyCluster`, and their tests that start some workers later | The first workers of a new run no longer list absent ones in `--join` | As strict. The set-up needed the timeout of F414. The faults and checks are the same |
+| `NewRunTest.RetriesARefusedAddressOfAnyJoinedWorkerForTheTimeout`, `CrowdedStartTest.ASilentAddressDelaysTheStartOnlyByTheSearchTimeout` | Replaced. Nobody starts for 200 s and 70 s instead of 30 s, and all start once the address is removed or answers | Stricter: they had required F414. The limits of 3 s and 10 s, and the seeds, are the same |
+| Five other `NewRunTest`s | Two omit the absent address and its 30 s, two spell out 90 s, and one drops a check for a text that no longer exists | As strict |
+| `StartCluster` | Models the delayed hello, referrals and a queue of handshakes, whose default duration is 0 | As strict. It follows the product, and no limit or seed changed |
+
+It also found races or weak assertions in six new tests. Their repairs were not reviewed again. One of them moves a fault:
+`test_dead_worker_with_a_copied_advertised_address_raises_an_alert` now kills its worker only after the peers have stored that it shares an address, which takes up to half a second.
