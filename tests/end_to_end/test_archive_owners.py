@@ -104,7 +104,14 @@ def test_a_stopped_copy_that_has_run_with_a_new_worker_adds_a_fork_only_when_tol
     run.configure(create_workers([1, 2]), {**SETTINGS, **ENDLESS_RUN})
     owner_paths = [run.get_worker_directory(name) / "archive_owner"
                    for name in ("s0a", "s1a", "s1b")]
-    launch_until(owner_paths[-1].exists, "the new worker has used the archive")
+    copied_step = run.read_commits()[-1]["step"]
+
+    def have_all_joined():
+        return all(any(event["step"] > copied_step for event in run.read_events(name, "commit"))
+                   for name in ("s0a", "s1a", "s1b"))
+
+    launch_until(lambda: owner_paths[-1].exists() and have_all_joined(),
+                 "all workers have joined, and the new one has used the archive")
     tree = read_tree(archive)
     fork_directory(run.output_directory, 10, {"training.steps": 30})
     run.configure(create_workers([1, 2]), SETTINGS)
