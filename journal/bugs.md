@@ -451,10 +451,10 @@ those from 400 on in 074dfce0, and those from 500 on in the later work. [promise
 |S406|fixed|P71|A worker timed the commits that it fetched, so TensorBoard got speeds that were thousands of times too high ([journal](bug-S406-speed-of-fetched-commits.md))|
 |S407|fixed|P119, P121|`plan` took an unlisted link for unlimited ([journal](bug-S407-unlisted-link.md)). Its underestimate of the 1.3B job's step is S290|
 |S408|partly fixed|P67|The paging rule, the walkthrough and the help texts are corrected. Of the 20 contradictions, the manual no longer has C15, C19 to C24 and C26 to C32. C25 is F414. C2, C16 to C18 and C33 are differences between the brief and the product, which the manual states. No test: these are texts|
-|F414|open|P21, P27|Empty workers whose `--join` address is away for 30 s start a second run. Test: `test_empty_workers_start_no_run_while_a_join_address_is_away`|
+|F414|fixed|P21, P27|Empty workers whose `--join` address is away for 30 s start a second run ([journal](bug-F414-second-run-after-timeout.md))|
 |A402|open|P12, B4|With a commit interval above 1, workers that return from a partition make a healthy cluster repeat its steps. No test: it is a race, which its script hit at the third outage, after 2 minutes|
 |A404|open|P60, P92|A relayed export fails after outages of 3 s, and calls intact checkpoints missing. No test: it needs a network namespace, an outage within each transfer, and a timeout of 60 s|
-|A405|open, not checked again|P21|On 498 machines both start-up timeouts of 30 s run out, although every address is up. No test: it needs hundreds of machines|
+|A405|fixed in the simulator; the lead's run decides|P21|On 498 machines both start-up timeouts of 30 s run out, although every address is up ([journal](bug-A405-slow-start.md))|
 |A406|open, not checked again|P23|Going from 166 machines in one site to 498 in several lowered the goodput. No test: it needs hundreds of machines and a measured speed|
 |A407|open, not checked again|B4|Replicas behind one slow connection kept their microbatches for 17 s while others were idle. No test: it was seen once, has no script, and is a measured time|
 |A408|open|P44, P88|Every start takes quadratic time in the token files, and each file holds a descriptor, or two during a fork. Tests: `test_reads_at_a_start_are_linear_in_the_token_files`, `test_worker_holds_fewer_descriptors_than_token_files`|
@@ -465,7 +465,7 @@ those from 400 on in 074dfce0, and those from 500 on in the later work. [promise
 |A416|open, not checked again|D9|Clients without the secret can evict handshakes, use up the log's quota of warnings, and starve `/metrics` (read). No test: each depends on a sustained rate of connections|
 |A417|open|B4, B8|One of three replicas that is suspended for 0.7 s of each second gives 1.2 steps per second, against 3.7 with it dead. No test: it is a measured speed|
 |A419|fixed|P108, P420|An export by address took up to 8.6 states of one worker's memory; its script now measures 0.3. Test: `test_the_minimum_holds_during_an_export`, which has no relay|
-|A420|open, not checked again|B4, P58, P60|Leads: many abandoned pins stall commits, many forks overflow a frame (see A400 for the frames), and a `--join` address that once reached the worker itself is never dialled again. No test: none has been reproduced on idle cores|
+|A420|partly fixed|B4, P58, P60|Leads: many abandoned pins stall commits, and many forks overflow a frame (see A400). Fixed: a `--join` address that once reached the worker itself is never dialled again ([journal](bug-A420-own-address-is-never-dialled-again.md))|
 |L400|open, not checked again|B5|On highly repetitive text, the defaults lose 4 to 50% without a notice. No test: it needs minutes of training|
 |L401|open|P98|Microbatches that move cross the link twice, so stragglers lower the forward ratio (7.85 for 8). No test: which microbatches move depends on measured speeds|
 |F410|fixed|P45, P86|A fork by address demanded both data settings, and then dropped `data.train_weights`|
@@ -529,6 +529,23 @@ those from 400 on in 074dfce0, and those from 500 on in the later work. [promise
 |S511|fixed|-|`evaluate` aborted with a corrupted heap if `resolved_config.toml` had an unknown setting, through a bug of GCC 12 ([journal](bug-S511-evaluate-aborts.md))|
 |F533|fixed|P362|A fork from a machine with an outdated copy of the data ignored that the workers could not open their new files|
 |S532|fixed|P49|The advice after a divergence read the losses of an abandoned run from a removed worker's directory|
+|R521|fixed|P285|A worker inherited the archive's ownership from the owner of another archive, so a copy forked the original's archive|
+|F522|fixed|P366|Workers that joined just after a partition began were voters, so both sides forked|
+|M523|fixed|P13|A drain trusted a copy of a snapshot or pin that its holder could not read back|
+|R524|open|P285|The workers that were added to a copied `worker` directory fork the original's archive once the copied one is away ([journal](bug-R524-added-workers-of-a-drained-copy.md)). Test: `test_the_added_workers_of_a_drained_copy_are_not_forked`|
+|M525|fixed|P37|A replacement at the same address ended the dead worker's `[checkpoint]` settings, so its snapshots were deleted|
+|M526|fixed|P37|An absent worker's `[checkpoint]` settings were lost if they equalled those of the worker that reported it|
+|M527|fixed|P13|After a partition, status 0 although retained snapshots were only in a site that was away|
+|F528|open|P366|A worker that has lost its roster forks without options once it meets a new worker that has a commit ([journal](bug-F528-new-worker-clears-a-lost-roster.md)). Test: `test_new_worker_with_its_own_commits_does_not_replace_a_lost_roster`|
+|S529|open|P37|A false status 5 after a rollback, or an upgrade with another `snapshot_every`, if a worker is away ([journal](bug-S529-false-status-5.md)). No test|
+|F530|fixed|P366|After a drain, a replacement and a restart, `fork --fork-at` needed `--force`. Two halves that drain together and restart apart, each with a replacement, can both fork with `--fork-at` ([journal](bug-F530-tie-after-a-drain-and-a-restart.md))|
+|S531|open|P13|A run with one site stays in `mirroring` while a worker cannot read back or write a snapshot ([journal](bug-S531-one-site-waits-for-a-mirror.md)). No test|
+|F537|fixed|P334|The command that a refused worker printed could fork another run with the same secret ([journal](bug-F537-printed-fork-changes-another-run.md))|
+|F540|fixed|P45|`fork TARGET CONFIG` was refused after a fork to `update_delay = 1` had replaced CONFIG's `delayed_microbatches` ([journal](bug-F540-fork-with-a-replaced-delay.md))|
+|S534|fixed|P67, P68|A second replacement at one address left a false `worker_unreachable` alert ([journal](bug-S534-alert-after-two-replacements.md))|
+|S535|fixed|P13|Repeating a `launch` that had ended with status 5, without its second site, gave 0 ([journal](bug-S535-repeated-launch-hides-status-5.md))|
+|S536|fixed|P49|The advice after a divergence took the noise between batches for a rise ([journal](bug-S536-advice-on-a-noisy-loss.md))|
+|S538|open|P49|After a change of `checkpoint.snapshot_every`, a late worker's advice can name a step that never was a snapshot, so its command is refused. No test: it depends on timing ([journal](bug-S538-advice-of-a-missing-snapshot.md))|
 
 ## Promises that conflict
 
