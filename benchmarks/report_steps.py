@@ -7,7 +7,7 @@ A step lasts from one start of the first stage to the next, and is divided into:
   waiting  the rest of that interval
   drain    until the first stage's last weight gradient
   sums     until the first stage's update starts
-  update   until the first stage starts again
+  update   until the first stage starts again; negative if steps overlap
 
 Example: benchmarks/report_steps.py results/ --timeline 4
 Exits with 1 if two workers, two runs of one label, or a run and the reference disagree about a

@@ -195,7 +195,9 @@ def main() -> None:
     arguments = parser.parse_args()
     for run in read_runs(arguments.directories):
         started_steps = [step for step, stage, name in run.jobs if (stage, name) == (0, "forward")]
-        steps = list(range(arguments.first_step, max(started_steps, default=0)))
+        # With delayed microbatches, a step starts before the previous one has finished.
+        steps = [step for step in range(arguments.first_step, max(started_steps, default=0))
+                 if step in run.commit_times]
         if arguments.label not in (None, run.label) or not steps:
             continue
         for print_section in (print_limits, print_phases, print_uses):
