@@ -129,16 +129,6 @@ const std::set<Stage>& Node::GetHostedStages() const {
   return implementation_->context.hosted_stages;
 }
 
-std::map<std::string, WorkerName> Node::ListJoinedWorkers() const {
-  const std::vector<std::string>& join_addresses = implementation_->context.options.join_addresses;
-  const std::set<std::string_view> addresses(join_addresses.begin(), join_addresses.end());
-  std::map<std::string, WorkerName> names;
-  for (const WorkerInfo* worker : implementation_->membership.ListReachable()) {
-    if (addresses.contains(worker->address)) names[worker->address] = worker->name;
-  }
-  return names;
-}
-
 const std::map<Stage, StageCounters>& Node::GetStageCounters() const {
   return implementation_->context.stage_counters;
 }

@@ -158,8 +158,6 @@ class Node {
   // Without `polls_leaders` it costs no traffic, and lacks the progress of stages and workers.
   RunStatus GetStatus(bool polls_leaders = true);
   const std::set<Stage>& GetHostedStages() const;
-  // The reachable workers that advertise one of NodeOptions::join_addresses, by that address.
-  std::map<std::string, WorkerName> ListJoinedWorkers() const;
   const TrafficCounters& GetSentBytes() const;
   const std::map<Stage, StageCounters>& GetStageCounters() const;
   // Describes the newest state of `stage` in memory; null if there is none.

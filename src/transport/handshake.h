@@ -2,6 +2,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -46,15 +47,15 @@ struct JoinState {
   bool is_history_damaged = false;  // Its RunIdentity then means nothing.
   bool is_running = false;          // Its node has started.
   bool must_adopt_run = false;      // It opens no session with its present RunIdentity.
-  // The remaining three describe the search for a stored run, which precedes a new one. Of this
-  // worker and of those that it joins, directly or not: whether all their join addresses have
-  // answered.
+  // The next four describe the search for a stored run, which precedes a new one. Of this worker
+  // and of those that it joins, directly or not: whether all their join addresses have answered.
   std::map<WorkerName, bool> search_results;
+  uint32_t search_round = 0;  // The results of an unfinished search are void in a later round.
   bool has_found_run = false;
   bool may_start_new_run = false;
-  // Its join addresses. Before its first commit, a running worker names the member of its run at
-  // each one that has any, which answers the search of others for that address.
-  std::map<std::string, std::optional<WorkerName>> join_addresses;
+  // Its join addresses, until its first commit. They had no run when that of a running worker
+  // began, so it answers for them.
+  std::set<std::string> join_addresses;
   bool is_crowded = false;  // So many workers join through it that they should spare its peers.
   // The lines that the definition of a new run must have for this worker to adopt it.
   std::vector<std::string> given_settings;
@@ -65,7 +66,7 @@ struct JoinState {
   bool is_new_run = false;  // The run began at step 0, and no worker has restarted in it since.
   FARPIPE_FIELDS(has_history, is_history_damaged, is_running, must_adopt_run, search_results,
                  has_found_run, may_start_new_run, given_settings, committed_step, run_age_us,
-                 is_new_run, join_addresses, is_crowded, retention)
+                 is_new_run, join_addresses, is_crowded, retention, search_round)
 };
 
 // Sent by both ends of a control connection; see HelloExchange.

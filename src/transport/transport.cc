@@ -44,10 +44,7 @@ void Transport::AcceptSessions(RunIdentity run) {
 
 void Transport::Connect(const std::string& address) {
   const auto name = names_by_address_.find(address);
-  if (name != names_by_address_.end() &&
-      (name->second == options_.name || FindOpenPeer(name->second) != nullptr)) {
-    return;
-  }
+  if (name != names_by_address_.end() && FindOpenPeer(name->second) != nullptr) return;
   if (acceptor_.is_open() && dialling_addresses_.insert(address).second) {
     // Posted, because a task starts inline and may fail before it first waits.
     asio::post(executor_, [this, address] { SpawnTask(executor_, DialPeer(address)); });

@@ -37,8 +37,11 @@ enum class ConnectFailure : uint8_t {
   kOtherSecret,  // See SecretMismatchError.
   kMismatch,     // The worker there has this secret, but another run or protocol version.
   kDeclined,     // The worker there has answered, and TransportListener::OnHello has declined it.
-  kSelf,         // The address leads to this process, and is not dialled again.
+  kSelf,         // The address leads to this process, which is assumed for kOwnAddressLifetime.
 };
+
+// A host name or a forwarded port that has led to this process may later lead to another.
+inline constexpr std::chrono::seconds kOwnAddressLifetime{10};
 
 // No method is called from inside a method of Transport.
 class TransportListener {
@@ -162,6 +165,7 @@ class Transport {
   // Includes closed sessions until the listener has been told.
   std::map<WorkerName, Peer> peers_;
   std::map<std::string, WorkerName> names_by_address_;
+  std::map<std::string, Clock::time_point> own_address_expiry_times_;
   std::set<std::string> dialling_addresses_;
   std::map<uint64_t, ConnectionPtr> unpaired_bulk_connections_;    // By session ID.
   std::map<uint64_t, ConnectionPtr> unauthenticated_connections_;  // By order of arrival.

@@ -122,7 +122,7 @@ Task<> Transport::DialPeer(std::string address) {
     if (const auto name = names_by_address_.find(target.address); name != names_by_address_.end()) {
       const bool is_connected = FindOpenPeer(name->second) != nullptr;
       if (is_connected) result.reset();
-      if (is_connected || name->second == options_.name) continue;
+      if (is_connected || (name->second == options_.name && Clock::now() < own_address_expiry_times_[target.address])) continue;
     }
     const std::optional<DialFailure> failure = co_await DialMachine(target);
     if (!failure || (result && failure->kind < result->kind)) result = failure;
@@ -159,7 +159,10 @@ Task<std::optional<Transport::DialFailure>> Transport::DialMachine(DialTarget ta
     while (true) {
       co_await DialOnce(target);
       const WorkerName name = names_by_address_.at(target.address);
-      if (name == options_.name) break;
+      if (name == options_.name) {
+        own_address_expiry_times_[target.address] = Clock::now() + kOwnAddressLifetime;
+        break;
+      }
       if (peers_.contains(name)) co_return std::nullopt;
       // The peer prefers a session that it dialled, or one that it has not yet found broken.
       co_await SleepFor(kRetryInterval);

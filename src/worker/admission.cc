@@ -41,6 +41,7 @@ std::optional<std::string> Admission::SelectAddress(Time now) {
         !has_backoff_ || attempts.last_failure == ConnectFailure::kMismatch ||
         (now >= next_attempt_time_ && (!IsDelegating(now) || address == delegation_->first));
     if (!is_due || attempts.is_pending || attempts.start_time > oldest_time) continue;
+    if (attempts.IsSelf() && now < attempts.start_time + kOwnAddressLifetime) continue;
     selected = address;
     oldest_time = attempts.start_time;
   }
@@ -72,6 +73,13 @@ void Admission::RecordAnswer(const std::string& address) {
   attempts.reason = "another worker has answered for it";
 }
 
+void Admission::ForgetAnswers() {
+  for (auto& [address, attempts] : attempts_by_address_) {
+    attempts.has_answered = attempts.IsSelf();
+    attempts.is_obsolete = attempts.is_pending;
+  }
+}
+
 void Admission::OnConnectFailed(const std::string& address, ConnectFailure failure,
                                 const std::string& reason, Time now) {
   // The address may have been reused for another job. That proves nothing about this worker.
@@ -90,17 +98,18 @@ void Admission::OnConnectFailed(const std::string& address, ConnectFailure failu
     unanswered_count_ = 0;
     next_attempt_time_ = now + AddJitter(kDelegationBackoff);
   }
-  if (failure == ConnectFailure::kSelf) {
-    attempts_by_address_.erase(address);
-    return;
-  }
   if (attempts.last_failure != ConnectFailure::kMismatch) {
     attempts.mismatch_deadline =
         now + (attempts.last_failure ? kEarlierWorkerTimeout : kLaterWorkerTimeout);
   }
+  // The address has begun to lead to another worker.
+  if (attempts.IsSelf()) attempts.has_answered = false;
   attempts.last_failure = failure;
   attempts.reason = reason;
-  attempts.has_answered |= failure == ConnectFailure::kDeclined;
+  // A host name's earlier machines may have answered before ForgetAnswers.
+  const bool is_obsolete = std::exchange(attempts.is_obsolete, false);
+  attempts.has_answered |=
+      failure == ConnectFailure::kSelf || (failure == ConnectFailure::kDeclined && !is_obsolete);
   if (failure == ConnectFailure::kMismatch && now >= attempts.mismatch_deadline &&
       !ToleratesMismatches()) {
     throw Error("cannot join {}: {}", address, reason);
@@ -117,39 +126,46 @@ void Admission::RetryDeclinedAddresses() {
 
 bool Admission::ToleratesMismatches() const {
   return is_restart_ && std::ranges::any_of(attempts_by_address_, [](const auto& entry) {
-           return entry.second.last_failure != ConnectFailure::kMismatch;
+           return !entry.second.IsSelf() && entry.second.last_failure != ConnectFailure::kMismatch;
          });
 }
 
-std::vector<std::string> Admission::ListUnaskedAddresses() const {
+std::vector<std::string> Admission::ListAddresses(
+    FunctionRef<bool(const Attempts&)> is_selected) const {
   std::vector<std::string> addresses;
   for (const auto& [address, attempts] : attempts_by_address_) {
-    if (!attempts.last_failure) addresses.push_back(address);
+    if (is_selected(attempts)) addresses.push_back(address);
   }
   return addresses;
 }
 
+std::vector<std::string> Admission::ListUnaskedAddresses() const {
+  return ListAddresses([](const Attempts& attempts) { return !attempts.last_failure; });
+}
+
 std::vector<std::string> Admission::ListUnansweredAddresses() const {
-  std::vector<std::string> addresses;
-  for (const auto& [address, attempts] : attempts_by_address_) {
-    if (!attempts.has_answered) addresses.push_back(address);
-  }
-  return addresses;
+  return ListAddresses([](const Attempts& attempts) { return !attempts.has_answered; });
+}
+
+std::vector<std::string> Admission::ListUnreachableAddresses() const {
+  return ListAddresses([](const Attempts& attempts) {
+    return !attempts.has_answered && attempts.last_failure == ConnectFailure::kUnreachable;
+  });
 }
 
 bool Admission::MayStartWithoutSession() const {
   return std::all_of(attempts_by_address_.begin(), attempts_by_address_.end(),
                      [this](const auto& entry) {
                        const std::optional<ConnectFailure>& failure = entry.second.last_failure;
-                       return can_work_alone_ && failure &&
-                              (failure != ConnectFailure::kMismatch || ToleratesMismatches());
+                       return entry.second.IsSelf() || (can_work_alone_ && failure &&
+                              (failure != ConnectFailure::kMismatch || ToleratesMismatches()));
                      });
 }
 
 std::string Admission::DescribeWait() const {
   std::string text = "a connection to another worker";
   for (const auto& [address, attempts] : attempts_by_address_) {
-    if (attempts.last_failure) text += fmt::format("; {}: {}", address, attempts.reason);
+    if (attempts.last_failure && !attempts.IsSelf()) text += fmt::format("; {}: {}", address, attempts.reason);
   }
   return text;
 }

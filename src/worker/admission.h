@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "kernels/function_ref.h"
 #include "transport/transport.h"
 
 namespace farpipe {
@@ -33,10 +34,11 @@ class Admission {
 
   // Another worker has answered for `address`, which need not be one of the join addresses.
   void RecordAnswer(const std::string& address);
+  // Until its next attempt ends, every address counts as unanswered, except this worker's own.
+  void ForgetAnswers();
   // The worker that has just sent its hello is overloaded, and asks all other join addresses
   // itself. If that attempt is declined, only its address is dialled, and rarely, until `end_time`.
   void DelegateSearch(Time end_time) { delegation_end_time_ = end_time; }
-  bool IsDelegating(Time now) const;
   // Many joiners wait for this worker's answers, so it dials all addresses at the fastest pace.
   void DisableBackoff() { has_backoff_ = false; }
 
@@ -44,6 +46,8 @@ class Admission {
   std::vector<std::string> ListUnaskedAddresses() const;
   // Those whose workers have not all sent a hello yet.
   std::vector<std::string> ListUnansweredAddresses() const;
+  // Those of them whose last attempt has found no worker.
+  std::vector<std::string> ListUnreachableAddresses() const;
   bool MayStartWithoutSession() const;
   // One sentence for the status.
   std::string DescribeWait() const;
@@ -53,11 +57,16 @@ class Admission {
     Time start_time{};  // Of the last attempt.
     bool is_pending = false;
     bool has_answered = false;
+    bool is_obsolete = false;  // The pending attempt predates ForgetAnswers.
     std::optional<ConnectFailure> last_failure;
     std::string reason;
     Time mismatch_deadline{};
+
+    bool IsSelf() const { return last_failure == ConnectFailure::kSelf; }
   };
 
+  std::vector<std::string> ListAddresses(FunctionRef<bool(const Attempts&)> is_selected) const;
+  bool IsDelegating(Time now) const;
   bool ToleratesMismatches() const;
   Duration AddJitter(Duration duration);
 

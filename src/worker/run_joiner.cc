@@ -15,6 +15,8 @@ using Action = RunSelector::Action;
 constexpr std::chrono::seconds kResourceRetryInterval{1};
 // After this time, a worker that has not joined its run prints why.
 constexpr std::chrono::seconds kWaitReportDelay{2};
+// After this time, it prints what an operator can do about join addresses that do not answer.
+constexpr std::chrono::seconds kBlockedSearchReportDelay{5};
 // After this time, it reports the next commit as overdue.
 constexpr std::chrono::seconds kJoinOverdueTime{10};
 
@@ -82,6 +84,10 @@ Task<> RunJoiner::JoinRun(std::string fork_error, bool needs_data) {
     const Duration duration = GetMonotonicTime() - search_start_time;
     if (duration > kWaitReportDelay && !HasStoredRun() && !std::exchange(is_reported, true)) {
       services_.console.PrintLine("Waiting for " + wait_reason_);
+    }
+    if (const std::string advice = selector_.DescribeBlockedSearch();
+        duration > kBlockedSearchReportDelay && !advice.empty()) {
+      services_.console.PrintWarning(advice);
     }
     // Until the wait proves long, a start that is refused leaves the directory unchanged.
     const bool is_long_wait = has_unreachable_address_ || duration > kJoinOverdueTime ||
@@ -199,13 +205,6 @@ void RunJoiner::ApplySelection() {
   }
 }
 
-void RunJoiner::ObserveNode(const Node& node) {
-  const Step step = node.GetCommittedStep();
-  selector_.OnCommittedStep(step);
-  selector_.SetJoinedWorkers(step == Step(0) ? node.ListJoinedWorkers()
-                                             : std::map<std::string, WorkerName>());
-}
-
 JoinState RunJoiner::GetJoinState() const { return selector_.GetJoinState(GetMonotonicTime()); }
 
 std::string RunJoiner::OnHello(const Hello& hello, bool is_dialled) {
@@ -295,6 +294,9 @@ void RunJoiner::FillStatus(StatusReport& status) const {
   const WorkerOptions& options = services_.options;
   if (waiting_for_.empty()) {
     status.run.waiting_for = wait_reason_;
+    if (const std::string advice = selector_.DescribeBlockedSearch(); !advice.empty()) {
+      status.run.waiting_for += "; " + advice;
+    }
     if (options.stage < 0 && !data_loader_.error().empty()) {
       status.run.waiting_for += "; " + data_loader_.error();
     }

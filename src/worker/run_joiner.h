@@ -3,7 +3,6 @@
 #include <functional>
 #include <string>
 
-#include "protocol/node.h"
 #include "worker/archive_restorer.h"
 #include "worker/conflict_tracker.h"
 #include "worker/data_loader.h"
@@ -34,7 +33,7 @@ class RunJoiner {
   void OnSessionOpened();
   // The worker has no home stage, and has opened its data after its start.
   void OnLateData();
-  void ObserveNode(const Node& node);
+  void OnCommittedStep(Step step) { selector_.OnCommittedStep(step); }
 
   // Durably follows the fork that a client requests. Throws Error.
   void StartFork(const RunHistory& history);

@@ -15,12 +15,15 @@ using Action = RunSelector::Action;
 using Decision = RunSelector::Decision;
 using std::chrono::seconds;
 
-// After this time, the join addresses that Admission has not selected yet are dialled at once.
+// After this time, the join addresses that Admission has not selected yet are dialled at once,
+// unless one is crowded.
 constexpr Duration kMaxFirstDialDelay = seconds(2);
-// A worker that leaves its search to a crowded one has the rest of kRunSearchTimeout for its own.
-constexpr Duration kMaxDelegationDuration = kRunSearchTimeout - seconds(6);
+// After this time, a worker asks all its join addresses, which the crowded one may not reach.
+constexpr Duration kMaxDelegationDuration = seconds(24);
 // A running peer may be about to adopt the fork that explains this worker's arguments.
 constexpr Duration kArgumentRefusalDelay = seconds(3);
+// The same for an empty worker while one of its join addresses has not answered.
+constexpr Duration kUnconfirmedRefusalDelay = seconds(30);
 // Of two new workers with different settings, the one that started later exits first.
 constexpr Duration kLaterWorkerRefusalDelay = seconds(1);
 constexpr Duration kEarlierWorkerRefusalDelay = seconds(5);
@@ -70,7 +73,8 @@ RunSelector::RunSelector(RunSelectorOptions options, Time now)
                  options_.random_seed, options_.has_stored_run),
       start_time_(now),
       run_start_time_(now - options_.run_age),
-      search_results_{{options_.name, options_.has_stored_run}} {
+      search_results_{{options_.name, options_.has_stored_run}},
+      search_change_time_(now) {
   if (options_.is_launched || options_.is_new_run) search_end_time_ = now;
 }
 
@@ -89,16 +93,16 @@ bool RunSelector::AcceptsFork(const RunIdentity& local, const RunIdentity& fork)
 }
 
 JoinState RunSelector::GetJoinState(Time now) const {
-  std::map<std::string, std::optional<WorkerName>> join_addresses;
+  std::set<std::string> join_addresses;
   if (!HasHistory() && !options_.is_launched) {
-    for (const std::string& address : options_.join_addresses) join_addresses[address];
-    for (const auto& [address, name] : joined_workers_) join_addresses[address] = name;
+    join_addresses.insert(options_.join_addresses.begin(), options_.join_addresses.end());
   }
   return {.has_history = HasHistory(),
           .is_history_damaged = options_.is_history_damaged,
           .is_running = is_running_,
           .must_adopt_run = !GetOwnError().empty(),
           .search_results = search_results_,
+          .search_round = search_round_,
           .has_found_run = !found_run_.empty(),
           .may_start_new_run = MayStartNewRun(),
           .join_addresses = std::move(join_addresses),
@@ -110,8 +114,15 @@ JoinState RunSelector::GetJoinState(Time now) const {
           .is_new_run = options_.is_new_run};
 }
 
+void RunSelector::BeginSearchRound(uint32_t round, Time now) {
+  search_round_ = round;
+  search_change_time_ = now;
+  search_results_ = {{options_.name, false}};
+  admission_.ForgetAnswers();
+}
+
 // Only the workers that this one joins count, so a hello lists join addresses, not the cluster.
-void RunSelector::MergeSearch(const Hello& hello, bool is_dialled) {
+void RunSelector::MergeSearch(const Hello& hello, bool is_dialled, Time now) {
   if (HasOwnRun() || options_.is_launched) return;
   const JoinState& peer = hello.join_state;
   if (peer.has_history) found_run_ = fmt::format("worker {} has a run already", hello.name);
@@ -120,15 +131,31 @@ void RunSelector::MergeSearch(const Hello& hello, bool is_dialled) {
   if (peer.has_found_run && found_run_.empty()) {
     found_run_ = fmt::format("worker {} has found a run already", hello.name);
   }
-  for (const auto& [name, is_complete] : peer.search_results) {
-    if (name != options_.name) search_results_[name] |= is_complete;
+  const auto merge_result = [&](const WorkerName& name, bool is_complete) {
+    if (name == options_.name) return;
+    const auto [entry, is_new] = search_results_.try_emplace(name, is_complete);
+    if (is_new || (is_complete && !std::exchange(entry->second, true))) search_change_time_ = now;
+  };
+  const bool is_final = peer.may_start_new_run || peer.is_running;
+  if (IsSearching() && !is_final && peer.search_round > search_round_) {
+    BeginSearchRound(peer.search_round, now);
   }
-  if (!is_dialled) return;
-  for (const auto& [address, name] : peer.join_addresses) {
-    if (!name || *name == options_.name) continue;
-    admission_.RecordAnswer(address);
-    search_results_[*name] = true;
+  merge_result(hello.name, false);
+  if (is_final || peer.search_round == search_round_) {
+    for (const auto& [name, is_complete] : peer.search_results) merge_result(name, is_complete);
   }
+  if (!peer.is_running) return;
+  for (const std::string& address : peer.join_addresses) admission_.RecordAnswer(address);
+  // Every worker that this one joins is then one that the peer joins.
+  if (AreJoinAddressesAmong(peer.join_addresses)) {
+    for (auto& [name, is_complete] : search_results_) is_complete = true;
+  }
+}
+
+bool RunSelector::AreJoinAddressesAmong(const std::set<std::string>& addresses) const {
+  return std::ranges::all_of(options_.join_addresses, [&](const std::string& address) {
+    return addresses.contains(address);
+  });
 }
 
 // If all workers of a large cluster asked every join address, and again until those had asked each
@@ -144,36 +171,28 @@ void RunSelector::ObserveCrowding(const RunIdentity& local, const Hello& hello, 
   const bool is_needed = !joiner_names_.empty() ||
                          (peer.may_start_new_run && local.data_digest && !hello.run.data_digest);
   if (peer.is_crowded && !is_needed && !HasOwnRun() && search_start_time_ &&
-      std::ranges::all_of(options_.join_addresses, [&](const std::string& address) {
-        return peer.join_addresses.contains(address);
-      })) {
+      AreJoinAddressesAmong(peer.join_addresses)) {
     admission_.DelegateSearch(*search_start_time_ + kMaxDelegationDuration);
+    may_dial_all_ = false;
   }
 }
 
 bool RunSelector::HasEndedSearch(const JoinState& peer) const {
   return peer.may_start_new_run || peer.is_running ||
-         (!peer.has_found_run && !peer.join_addresses.empty() &&
-          std::ranges::all_of(peer.join_addresses, [&](const auto& entry) {
-            return joined_workers_.contains(entry.first);
+         (is_running_ && !peer.has_found_run && !peer.join_addresses.empty() &&
+          std::ranges::all_of(peer.join_addresses, [&](const std::string& address) {
+            return std::ranges::count(options_.join_addresses, address) > 0;
           }));
 }
 
 void RunSelector::UpdateSearch(Time now) {
   if (HasOwnRun() || !search_start_time_ || search_end_time_) return;
-  std::vector<std::string> addresses = admission_.ListUnansweredAddresses();
-  if (addresses.empty() && !std::exchange(search_results_[options_.name], true)) {
+  if (admission_.ListUnansweredAddresses().empty() &&
+      !std::exchange(search_results_[options_.name], true)) {
     admission_.RetryDeclinedAddresses();
   }
-  const bool has_timed_out =
-      now >= *search_start_time_ + kRunSearchTimeout && admission_.ListUnaskedAddresses().empty();
-  if (!has_timed_out &&
-      !std::ranges::all_of(search_results_, [](const auto& entry) { return entry.second; })) {
-    return;
-  }
+  if (!std::ranges::all_of(search_results_, [](const auto& entry) { return entry.second; })) return;
   search_end_time_ = now;
-  silent_addresses_ = std::move(addresses);
-  for (auto& [name, is_complete] : search_results_) is_complete = true;
   admission_.RetryDeclinedAddresses();
 }
 
@@ -245,7 +264,7 @@ Decision RunSelector::ConsiderPeerHistory(const RunIdentity& local, const Hello&
     if (hello.join_state.is_running && !options_.is_history_damaged) {
       RefuseAfterDelay("cannot join: " + reason,
                        admission_.ListUnansweredAddresses().empty() ? kArgumentRefusalDelay
-                                                                    : Duration(kRunSearchTimeout),
+                                                                    : kUnconfirmedRefusalDelay,
                        now);
     }
     return WaitFor(reason);
@@ -306,7 +325,7 @@ Decision RunSelector::ConsiderNewRun(const RunIdentity& local, const Hello& hell
 Decision RunSelector::OnHello(const RunIdentity& local, const Hello& hello, bool is_dialled,
                               Time now) {
   has_met_peer_ = true;
-  MergeSearch(hello, is_dialled);
+  MergeSearch(hello, is_dialled, now);
   UpdateSearch(now);
   // MergeRunIdentity refuses it, and names the difference.
   if (hello.run.numerics_fingerprint != local.numerics_fingerprint) return {Action::kProceed};
@@ -324,9 +343,12 @@ Decision RunSelector::OnHello(const RunIdentity& local, const Hello& hello, bool
 }
 
 std::vector<std::string> RunSelector::SelectAddresses(Time now) {
+  if (IsSearching() && now > search_change_time_ + kSearchRoundTimeout) {
+    BeginSearchRound(search_round_ + 1, now);
+  }
   std::vector<std::string> addresses;
   if (has_met_peer_ && search_start_time_ && now > *search_start_time_ + kMaxFirstDialDelay &&
-      !admission_.IsDelegating(now) && !std::exchange(has_dialled_all_, true)) {
+      std::exchange(may_dial_all_, false)) {
     addresses = admission_.ListUnaskedAddresses();
   }
   if (const auto address = admission_.SelectAddress(now)) addresses.push_back(*address);
@@ -343,8 +365,18 @@ std::string RunSelector::DescribeWait() const {
   for (const auto& [name, is_complete] : search_results_) {
     if (!is_complete && name != options_.name) sources.push_back("the --join addresses of " + name);
   }
-  return fmt::format("{}; before it starts a new run, it waits up to {} s for an answer from {}",
-                     text, kRunSearchTimeout.count(), fmt::join(sources, ", "));
+  return fmt::format("{}; before it starts a new run, it waits for an answer from {}", text,
+                     fmt::join(sources, ", "));
+}
+
+std::string RunSelector::DescribeBlockedSearch() const {
+  const std::vector<std::string> addresses = admission_.ListUnreachableAddresses();
+  if (!IsSearching() || !GetOwnError().empty() || addresses.empty()) return "";
+  return fmt::format(
+      "no new run starts until there is an answer from {}, which may have a stored run. Start a "
+      "worker there, or if the address is wrong or gone for good, restart the workers that list it "
+      "with a --join that does not",
+      fmt::join(addresses, ", "));
 }
 
 Decision RunSelector::SelectAction(const RunIdentity& local, bool has_session, Time now) {
@@ -376,13 +408,10 @@ Decision RunSelector::SelectAction(const RunIdentity& local, bool has_session, T
 std::string RunSelector::DescribeNewRun(Time now) const {
   if (!is_running_ || !options_.is_new_run || options_.is_launched) return "";
   return fmt::format(
-      "the run began anew at step 0, {} s ago, because no worker that answered had a stored "
-      "run{}{}. "
+      "the run began anew at step 0, {} s ago, because no worker that answered had a stored run. "
       "If it should have resumed, stop it, and restore the state directories before a backup "
       "overwrites them; --resume-only refuses such a start",
-      (now - run_start_time_) / seconds(1),
-      silent_addresses_.empty() ? "" : "; no answer came from ",
-      fmt::join(silent_addresses_, ", "));
+      (now - run_start_time_) / seconds(1));
 }
 
 }  // namespace farpipe

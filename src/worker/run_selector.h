@@ -12,9 +12,9 @@
 
 namespace farpipe {
 
-// A worker without a stored run retries its join addresses for this long before it starts a new run
-// without their answers.
-inline constexpr std::chrono::seconds kRunSearchTimeout{30};
+// A search for a stored run that has learned nothing for this long begins a new round, so that it
+// forgets the workers that have been renamed or removed from --join meanwhile.
+inline constexpr std::chrono::seconds kSearchRoundTimeout{30};
 
 // See JoinState::is_crowded.
 inline constexpr size_t kMinCrowdedJoinerCount = 32;
@@ -59,10 +59,10 @@ struct RunSelectorOptions {
 // time. Does no I/O. It keeps these invariants, which tests/simulation/starts checks:
 // - A worker with a stored history runs that history, or a peer's extension of it.
 // - A worker without one adopts a peer's. It starts a new run only if no worker that it joins,
-//   directly or not, is known to have a history, and each has answered or kRunSearchTimeout is
-//   over. A running worker answers for the members of its run.
+//   directly or not, is known to have a history, and each has answered, however long that takes.
+//   A running worker answers for its own join addresses.
 // - Arguments are refused only by a running peer's history, after every join address has answered.
-//   A worker without a history waits for those answers for kRunSearchTimeout.
+//   A worker without a history waits for those answers only for a limited time.
 class RunSelector {
  public:
   enum class Action : uint8_t {
@@ -90,10 +90,6 @@ class RunSelector {
                        const std::string& reason, Time now);
   void OnOtherProtocolVersion();
   void OnCommittedStep(Step step) { committed_step_ = step; }
-  // See Node::ListJoinedWorkers.
-  void SetJoinedWorkers(std::map<std::string, WorkerName> names) {
-    joined_workers_ = std::move(names);
-  }
 
   // Returns the join addresses to dial now. The node dials once it has started.
   std::vector<std::string> SelectAddresses(Time now);
@@ -104,6 +100,8 @@ class RunSelector {
   bool AcceptsFork(const RunIdentity& local, const RunIdentity& fork) const;
 
   JoinState GetJoinState(Time now) const;
+  // If only missing answers keep the worker from a new run: their addresses, and the remedy.
+  std::string DescribeBlockedSearch() const;
   // One sentence if JoinState::is_new_run.
   std::string DescribeNewRun(Time now) const;
   const std::string& GetOwnError() const { return options_.GetOwnError(); }
@@ -113,8 +111,13 @@ class RunSelector {
   bool HasOwnRun() const;
   bool HasHistory() const;
   bool MayStartNewRun() const { return search_end_time_ && found_run_.empty(); }
-  void MergeSearch(const Hello& hello, bool is_dialled);
+  bool IsSearching() const {
+    return !HasOwnRun() && search_start_time_ && !search_end_time_ && found_run_.empty();
+  }
+  void BeginSearchRound(uint32_t round, Time now);
+  void MergeSearch(const Hello& hello, bool is_dialled, Time now);
   void UpdateSearch(Time now);
+  bool AreJoinAddressesAmong(const std::set<std::string>& addresses) const;
   void ObserveCrowding(const RunIdentity& local, const Hello& hello, bool is_dialled);
   bool IsCrowded() const { return joiner_names_.size() >= kMinCrowdedJoinerCount; }
   // Whether the search of `peer` has ended, or will when it reads this worker's hello.
@@ -134,16 +137,16 @@ class RunSelector {
   Time run_start_time_;
   bool is_running_ = false;
   Step committed_step_;
-  std::map<std::string, WorkerName> joined_workers_;
   std::set<WorkerName> joiner_names_;  // Of the first workers that have dialled this one.
 
   std::optional<Time> search_start_time_;
   std::optional<Time> search_end_time_;
   std::map<WorkerName, bool> search_results_;  // See JoinState.
   std::string found_run_;                      // The evidence that the cluster has a run already.
-  std::vector<std::string> silent_addresses_;  // Those without an answer when the search ended.
+  uint32_t search_round_ = 0;
+  Time search_change_time_;  // When the round began, or `search_results_` last changed.
   bool has_met_peer_ = false;
-  bool has_dialled_all_ = false;
+  bool may_dial_all_ = true;  // See kMaxFirstDialDelay.
 
   // The last hello of a new worker that this one may have to adopt or refuse.
   Time candidate_time_ = Time::min();

@@ -196,7 +196,7 @@ void Worker::OnClientRefused(const std::string& host, const std::string& reason)
 }
 
 JoinState Worker::GetJoinState() {
-  if (runner_) joiner_.ObserveNode(runner_->node());
+  if (runner_) joiner_.OnCommittedStep(runner_->node().GetCommittedStep());
   return joiner_.GetJoinState();
 }
 

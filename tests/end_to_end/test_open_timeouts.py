@@ -23,11 +23,3 @@ def test_idle_session_survives_a_peer_with_a_longer_timeout(run):
     group.wait_for_log("b", "Joined run")
     with expect_failure("A411"):
         check_log_never_has(group, "a", "no input for")
-
-
-def test_empty_workers_start_no_run_while_a_join_address_is_away(run):
-    group = FixedAddressGroup(run, ENDLESS_RUN, "abc")
-    group.start_workers({"b": 0, "c": 1}, join="abc")
-    group.wait_for_log("b", f"for an answer from {group.get_address('a')}")
-    with expect_failure("F414"):
-        check_log_never_has(group, "b", "Joined run")

@@ -40,7 +40,7 @@ def test_replacements_that_start_first_wait_for_the_stored_run(run, is_forked):
         run_id = read_runs(group.get_directory("a"))[-1]["run_id"]
     group.start_workers(EMPTY_STAGES)
     for name in EMPTY_STAGES:
-        wait_until(lambda: "Joined run" in group.read_log(name) or "waits up to 30 s for an answer "
+        wait_until(lambda: "Joined run" in group.read_log(name) or "waits for an answer "
                    f"from {group.get_address('a')}" in group.read_log(name), f"{name} decides")
         assert not group.get_directory(name).exists()
     group.start_workers(STORED_STAGES)

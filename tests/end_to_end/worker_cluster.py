@@ -17,7 +17,7 @@ class FixedAddressGroup(WorkerGroup):
     """Workers with one-letter names, each on its own machine and with one address for all starts.
 
     By default, a worker joins those of `names` that were started before it, until the first commit,
-    and all of `names` after that. An address without a worker would delay a new run by 30 s.
+    and all of `names` after that. An address without a worker would prevent a new run.
     """
 
     def __init__(self, run, settings, names="abcd"):

@@ -17,6 +17,16 @@ TEST(AdmissionTest, WorkerWithoutOtherAddressesStartsAtOnce) {
   EXPECT_TRUE(admission.MayStartWithoutSession());
 }
 
+TEST(AdmissionTest, AnOwnAddressIsDialledAgainAndMayThenLeadToAnotherWorker) {
+  Admission admission({"pool:1"}, /*can_work_alone=*/false);
+  ASSERT_EQ(admission.SelectAddress(0s), "pool:1");
+  admission.OnConnectFailed("pool:1", ConnectFailure::kSelf, "", 0s);
+  EXPECT_EQ(admission.SelectAddress(kOwnAddressLifetime - 1s), std::nullopt);
+  ASSERT_EQ(admission.SelectAddress(kOwnAddressLifetime), "pool:1");
+  admission.OnConnectFailed("pool:1", ConnectFailure::kUnreachable, "refused", kOwnAddressLifetime);
+  EXPECT_EQ(admission.ListUnansweredAddresses(), std::vector<std::string>{"pool:1"});
+}
+
 TEST(AdmissionTest, OnlyAWorkerThatCanWorkAloneStartsWhenAllAddressesAreUnreachable) {
   for (const bool can_work_alone : {false, true}) {
     Admission admission({"a:1", "b:1"}, can_work_alone);

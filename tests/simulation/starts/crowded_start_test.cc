@@ -58,12 +58,15 @@ TEST_P(CrowdedStartTest, JoinersAdoptTheStoredRunOfALateAddress) {
   }
 }
 
-TEST_P(CrowdedStartTest, ASilentAddressDelaysTheStartOnlyByTheSearchTimeout) {
+TEST_P(CrowdedStartTest, ASilentAddressDelaysTheStartOnlyUntilItAnswers) {
   for (const char* name : {"a", "b"}) cluster_.StartWorker(name, {0, seeds_});
   cluster_.machines()["c"].partition_index = 1;
   StartJoiners();
-  cluster_.RunFor(kRunSearchTimeout - 100ms);
+  cluster_.RunFor(70s);
   EXPECT_EQ(CountRunningJoiners(), 0);
+  EXPECT_LE(cluster_.machines()["a"].handshake_count, 70 * kJoinerCount / 3);
+  cluster_.machines()["c"].partition_index = 0;
+  cluster_.StartWorker("c", {0, seeds_});
   cluster_.RunFor(10s);
   EXPECT_EQ(CountRunningJoiners(), kJoinerCount);
 }

@@ -8,10 +8,8 @@ namespace farpipe::simulation {
 namespace {
 
 using namespace std::chrono_literals;
-using testing::AllOf;
 using testing::HasSubstr;
 using testing::IsEmpty;
-using testing::Not;
 
 class NewRunTest : public testing::TestWithParam<int> {
  protected:
@@ -43,7 +41,7 @@ TEST_P(NewRunTest, StartsWithoutDelayIfEveryAddressAnswers) {
   StartPair({"x", "y"});
   cluster_.RunFor(1500ms);
   ASSERT_TRUE(cluster_.IsRunning("x") && cluster_.IsRunning("y"));
-  EXPECT_THAT(DescribeNewRun("y"), AllOf(HasSubstr("began anew"), Not(HasSubstr("no answer"))));
+  EXPECT_THAT(DescribeNewRun("y"), HasSubstr("began anew"));
 }
 
 TEST_P(NewRunTest, WorkersThatLeaveDifferentSettingsUnsetAgreeOnOneRun) {
@@ -58,15 +56,64 @@ TEST_P(NewRunTest, WorkersThatLeaveDifferentSettingsUnsetAgreeOnOneRun) {
   EXPECT_TRUE(cluster_.IsRunning("x") && cluster_.IsRunning("z"));
 }
 
-TEST_P(NewRunTest, RetriesARefusedAddressOfAnyJoinedWorkerForTheTimeout) {
+TEST_P(NewRunTest, WaitsForARefusedAddressOfAnyJoinedWorkerUntilItIsRemoved) {
   StartPair({"x", "y", "middle"});
   cluster_.StartWorker("middle", {1, {"last"}});
   cluster_.StartWorker("last", {1, {"retired"}});
-  cluster_.RunFor(kRunSearchTimeout - 100ms);
+  cluster_.RunFor(200s);
   for (const char* name : {"x", "y", "middle", "last"}) EXPECT_THAT(GetHistory(name), IsEmpty());
+  EXPECT_THAT(GetProcess("last").selector.DescribeBlockedSearch(),
+              HasSubstr("an answer from retired,"));
+  cluster_.StartWorker("last", {1, {"last"}});
   cluster_.RunFor(3s);
   ASSERT_TRUE(cluster_.IsRunning("x") && cluster_.IsRunning("last"));
-  EXPECT_THAT(DescribeNewRun("last"), HasSubstr("no answer came from retired"));
+  EXPECT_THAT(DescribeNewRun("last"), HasSubstr("began anew"));
+}
+
+TEST_P(NewRunTest, AdoptsTheRunOfAnAddressThatWasAwayForMinutes) {
+  StoreRun("stored", {"training.seed=7"});
+  StartPair({"x", "y", "stored"});
+  cluster_.RunFor(200s);
+  cluster_.StartWorker("stored", {1, {"stored"}});
+  cluster_.RunFor(3s);
+  for (const char* name : {"x", "y"}) {
+    EXPECT_TRUE(cluster_.IsRunning(name) && HasSameRuns(GetHistory(name), GetHistory("stored")));
+  }
+}
+
+TEST_P(NewRunTest, TheLossOfAWaitingWorkerDoesNotEndTheWaitForItsAddresses) {
+  StartPair({"x", "y", "middle"});
+  cluster_.StartWorker("middle", {1, {"stored"}});
+  cluster_.RunFor(3s);
+  cluster_.KillWorker("middle");
+  cluster_.RunFor(200s);
+  for (const char* name : {"x", "y"}) EXPECT_THAT(GetHistory(name), IsEmpty());
+  EXPECT_THAT(GetProcess("x").selector.DescribeBlockedSearch(),
+              HasSubstr("an answer from middle,"));
+}
+
+// Each restarted worker learns from the other that the search of `lost` is unfinished.
+TEST_P(NewRunTest, RestartsOneByOneRemoveAnAddressThatHadAnswered) {
+  StartPair({"x", "y", "lost"});
+  cluster_.StartWorker("lost", {1, {"retired"}});
+  cluster_.RunFor(3s);
+  cluster_.KillWorker("lost");
+  cluster_.StartWorker("x", {0, {"x", "y"}});
+  cluster_.RunFor(3s);
+  cluster_.StartWorker("y", {1, {"x", "y"}});
+  cluster_.RunFor(kSearchRoundTimeout + 3s);
+  EXPECT_TRUE(cluster_.IsRunning("x") && cluster_.IsRunning("y"));
+}
+
+// The only worker of a stage may be the late one, so there need not be a commit.
+TEST_P(NewRunTest, ALateWorkerJoinsAlthoughAnAddressHasDiedSinceTheRunBegan) {
+  StartPair({"x", "y"});
+  for (int count = 0; count < 100 && !cluster_.IsRunning("x"); ++count) cluster_.RunFor(20ms);
+  ASSERT_TRUE(cluster_.IsRunning("x"));
+  cluster_.KillWorker("y");
+  cluster_.StartWorker("z", {1, {"x", "y"}});
+  cluster_.RunFor(3s);
+  EXPECT_TRUE(cluster_.IsRunning("z"));
 }
 
 TEST_P(NewRunTest, ResumeOnlyWaitsForTheStoredRunWithoutALimit) {
@@ -74,7 +121,7 @@ TEST_P(NewRunTest, ResumeOnlyWaitsForTheStoredRunWithoutALimit) {
   cluster_.StartWorker("x",
                        {.stage = 0, .join_addresses = {"y", "stored"}, .is_resume_only = true});
   cluster_.StartWorker("y", {.stage = 1, .join_addresses = {"x"}, .is_resume_only = true});
-  cluster_.RunFor(3 * kRunSearchTimeout);
+  cluster_.RunFor(90s);
   cluster_.StartWorker("stored", {1, {"stored"}});
   cluster_.RunFor(3s);
   for (const char* name : {"x", "y"}) {
@@ -90,7 +137,7 @@ TEST_P(NewRunTest, AWorkerOfAnotherReleasePreventsANewRun) {
   cluster_.StartWorker("x", {0, {"y", "z", "old"}});
   cluster_.StartWorker("y", {0, {"x", "z"}});
   cluster_.StartWorker("z", {1, {"y"}});
-  cluster_.RunFor(3 * kRunSearchTimeout);
+  cluster_.RunFor(90s);
   EXPECT_THAT(cluster_.machines()["x"].exit_error, HasSubstr("protocol version"));
   for (const char* name : {"x", "y", "z"}) EXPECT_THAT(GetHistory(name), IsEmpty()) << name;
 }
@@ -106,8 +153,8 @@ TEST_P(NewRunTest, OfTwoNewWorkersWithOtherSettingsOnlyTheLaterOneExits) {
 
 TEST_P(NewRunTest, BothRunsNameTheOlderOneAlthoughTheNewOneHasOvertakenIt) {
   StoreRun("stored", {"training.seed=7"});
-  StartPair({"x", "y", "stored"});
-  cluster_.RunFor(2 * kRunSearchTimeout);
+  StartPair({"x", "y"});
+  cluster_.RunFor(30s);
   ASSERT_GT(cluster_.machines()["x"].committed_step, Step(20));
   cluster_.StartWorker("stored", {1, {"x"}});
   cluster_.RunFor(10s);
@@ -124,8 +171,8 @@ TEST_P(NewRunTest, BothRunsNameTheOlderOneAlthoughTheNewOneHasOvertakenIt) {
 
 TEST_P(NewRunTest, TheReturnOfTheSameRunEndsTheNotice) {
   StoreRun("stored", {});
-  StartPair({"x", "y", "stored"});
-  cluster_.RunFor(kRunSearchTimeout + 5s);
+  StartPair({"x", "y"});
+  cluster_.RunFor(5s);
   EXPECT_THAT(DescribeNewRun("x"), HasSubstr("began anew"));
   cluster_.StartWorker("stored", {1, {"x"}});
   cluster_.RunFor(3s);

@@ -11,7 +11,6 @@ using namespace std::chrono_literals;
 
 constexpr uint64_t kSeedCount = 200;
 constexpr int kRoundCount = 3;
-// Every fault ends well before kRunSearchTimeout, after which a second run would be allowed.
 constexpr int kFaultCount = 30;
 constexpr Duration kMaxFaultInterval = 500ms;
 constexpr Duration kRecoveryTimeout = 20s;

@@ -137,13 +137,6 @@ void StartCluster::ScheduleEvent(Duration max_delay, std::function<void()> event
 
 Hello StartCluster::CreateHello(const std::string& name) {
   Process& process = machines_.at(name).process.value();
-  if (process.is_running) {
-    std::map<std::string, WorkerName> names;
-    for (const std::string& address : process.arguments.join_addresses) {
-      if (address == name || process.sessions.contains(address)) names[address] = address;
-    }
-    process.selector.SetJoinedWorkers(std::move(names));
-  }
   return {name,
           process.incarnation,
           (now_ - process.start_time).count(),
