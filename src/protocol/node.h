@@ -44,6 +44,7 @@ struct NodeOptions {
   std::vector<double> state_sizes_bytes;  // The same for a state.
   std::string address;                    // Where other workers can connect to this one.
   std::vector<std::string> join_addresses;
+  bool was_referred = false;  // Its first session is with another joiner, as they are crowded.
   // Differs between a state directory and its copies, which must not dial the stored addresses.
   Digest directory_id;
   uint64_t incarnation = 0;  // Random; distinguishes this process from earlier ones of its name.

@@ -56,7 +56,13 @@ struct JoinState {
   // Its join addresses, until its first commit. They had no run when that of a running worker
   // began, so it answers for them.
   std::set<std::string> join_addresses;
-  bool is_crowded = false;  // So many workers join through it that they should spare its peers.
+  std::vector<std::string> unreachable_addresses;  // Those of them that its search waits for.
+  // The next five are for SearchDelegation, and end with the first commit too.
+  std::string address;      // The advertised one.
+  bool is_crowded = false;  // So many workers join through it that further ones should spare it.
+  std::vector<std::string> referral_addresses;  // Of the joiners that they may wait at instead.
+  bool is_referred = false;                     // It dials such an address, not a join address.
+  bool awaits_start = false;  // It needs the server's hello only once that worker runs.
   // The lines that the definition of a new run must have for this worker to adopt it.
   std::vector<std::string> given_settings;
   RetentionPolicy retention;  // Of its settings.
@@ -66,7 +72,11 @@ struct JoinState {
   bool is_new_run = false;  // The run began at step 0, and no worker has restarted in it since.
   FARPIPE_FIELDS(has_history, is_history_damaged, is_running, must_adopt_run, search_results,
                  has_found_run, may_start_new_run, given_settings, committed_step, run_age_us,
-                 is_new_run, join_addresses, is_crowded, retention, search_round)
+                 is_new_run, join_addresses, is_crowded, retention, search_round,
+                 unreachable_addresses, address, referral_addresses, is_referred, awaits_start)
+
+  // Whether the worker's dials are mostly questions, for which one connection suffices.
+  bool IsLikelyDeclined() const { return !is_running && !join_addresses.empty(); }
 };
 
 // Sent by both ends of a control connection; see HelloExchange.

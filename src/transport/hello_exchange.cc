@@ -77,9 +77,10 @@ Task<Hello> HelloExchange::ReadServerHello(Connection& connection) const {
 }
 
 Task<Hello> HelloExchange::AnswerClientHello(Connection& connection,
-                                             const std::function<Hello()>& create_hello) const {
+                                             const HelloFactory& create_hello) const {
   HelloMessage client = co_await ReadMessage<HelloMessage>(connection, "hello");
-  co_await WriteHello(connection, create_hello());
+  Hello own_hello = co_await create_hello(client.hello);
+  co_await WriteHello(connection, std::move(own_hello));
   if (client.run_digest == run_digest_) {
     CopyOwnRun(client.hello.run);
   } else {

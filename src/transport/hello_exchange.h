@@ -14,6 +14,9 @@ namespace farpipe {
 // records that the other lacks. The ends take turns, so no size can block both in a write.
 class HelloExchange {
  public:
+  // Returns the server's hello. That of the client has no definition and no history yet.
+  using HelloFactory = std::function<Task<Hello>(const Hello& client_hello)>;
+
   // `timeout` applies to each block.
   HelloExchange(const RunIdentity& run, Duration timeout);
 
@@ -22,8 +25,7 @@ class HelloExchange {
   // The client calls it after WriteHello.
   Task<Hello> ReadServerHello(Connection& connection) const;
   // The server calls it instead of both. It sends the result of `create_hello` as WriteHello does.
-  Task<Hello> AnswerClientHello(Connection& connection,
-                                const std::function<Hello()>& create_hello) const;
+  Task<Hello> AnswerClientHello(Connection& connection, const HelloFactory& create_hello) const;
 
  private:
   struct HelloMessage {

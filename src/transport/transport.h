@@ -43,6 +43,9 @@ enum class ConnectFailure : uint8_t {
 // A host name or a forwarded port that has led to this process may later lead to another.
 inline constexpr std::chrono::seconds kOwnAddressLifetime{10};
 
+// Half of the shortest timeout of a handshake.
+inline constexpr std::chrono::seconds kMaxHelloDelay{3};
+
 // No method is called from inside a method of Transport.
 class TransportListener {
  public:
@@ -60,6 +63,9 @@ class TransportListener {
   virtual void OnClientRefused(const std::string& host, const std::string& reason) = 0;
   // Returns this worker's part of its next Hello.
   virtual JoinState GetJoinState() { return {}; }
+  // Whether the answer to a client's `hello`, which lacks its definition and history, may wait. It
+  // is sent once this returns false, or after kMaxHelloDelay.
+  virtual bool MayDelayHello(const Hello& /*hello*/) { return false; }
   // Another worker has sent `hello`, on a connection that this one has dialled or accepted. Returns
   // why no session may follow, or an empty string.
   virtual std::string OnHello(const Hello& /*hello*/, bool /*is_dialled*/) { return ""; }
@@ -140,13 +146,15 @@ class Transport {
   // Leaves the greeting in the output buffer.
   Task<> GreetServer(ConnectionPtr connection, Greeting::Purpose purpose, uint64_t session_id);
   Task<> ServeWorker(ConnectionPtr control, uint64_t session_id);
+  Task<Hello> CreateServerHello(Hello client_hello, bool* accepts_sessions);
   void CheckWorkerVersion(uint32_t peer_version);
   // Omits what HelloExchange adds.
   Hello CreateHello() const;
   void AddBulkConnection(uint64_t session_id, ConnectionPtr connection);
-  // No session is open afterwards if the peer is this process or already connected.
+  // No session is open afterwards if the peer is this process or already connected. With
+  // `dials_bulk`, it dials the second connection once the listener has accepted `hello`.
   Task<> NegotiateSession(ConnectionPtr control, uint64_t session_id, const Hello& hello,
-                          bool is_dialled);
+                          bool is_dialled, bool dials_bulk);
   Task<HandshakeVerdict> WaitForNameRelease(const WorkerName& name, const Peer& candidate);
   Task<HandshakeVerdict> ReadVerdict(Connection& control, const WorkerName& peer);
   Duration GetHandshakeTimeout() const;

@@ -14,6 +14,7 @@ using asio::ip::tcp;
 
 constexpr int kMaxAcceptBatch = 32;
 constexpr Duration kRetryInterval = std::chrono::milliseconds(100);
+constexpr Duration kHelloDelayPollInterval = std::chrono::milliseconds(25);
 // The session of a dead process closes within its timeout; one that outlasts this many belongs
 // to a live process.
 constexpr int kNameReleaseTimeoutFactor = 2;
@@ -96,17 +97,26 @@ Task<> Transport::ServeConnection(tcp::socket socket) {
 Task<> Transport::ServeWorker(ConnectionPtr control, uint64_t session_id) {
   const std::shared_ptr<const HelloExchange> exchange = hello_exchange_;
   bool accepts_sessions = false;  // As the hello says.
-  const std::function<Hello()> create_hello = [&] {
-    accepts_sessions = waiting_for_.empty();
-    return CreateHello();
+  const HelloExchange::HelloFactory create_hello = [&](const Hello& client_hello) {
+    return CreateServerHello(client_hello, &accepts_sessions);
   };
   const Hello hello = co_await exchange->AnswerClientHello(*control, create_hello);
   if (accepts_sessions) {
-    co_await NegotiateSession(control, session_id, hello, /*is_dialled=*/false);
+    co_await NegotiateSession(control, session_id, hello, /*is_dialled=*/false,
+                              /*dials_bulk=*/false);
   } else if (!IsOwnHello(hello, options_)) {
     // A later fork may end what this worker waits for.
     listener_.OnHello(hello, /*is_dialled=*/false);
   }
+}
+
+Task<Hello> Transport::CreateServerHello(Hello client_hello, bool* accepts_sessions) {
+  const Clock::time_point deadline = Clock::now() + kMaxHelloDelay;
+  while (Clock::now() < deadline && listener_.MayDelayHello(client_hello)) {
+    co_await SleepFor(kHelloDelayPollInterval);
+  }
+  *accepts_sessions = waiting_for_.empty();
+  co_return CreateHello();
 }
 
 // A host name may have an address for each of several workers. Each call opens at most one session.
@@ -122,7 +132,9 @@ Task<> Transport::DialPeer(std::string address) {
     if (const auto name = names_by_address_.find(target.address); name != names_by_address_.end()) {
       const bool is_connected = FindOpenPeer(name->second) != nullptr;
       if (is_connected) result.reset();
-      if (is_connected || (name->second == options_.name && Clock::now() < own_address_expiry_times_[target.address])) continue;
+      if (is_connected || (name->second == options_.name &&
+                           Clock::now() < own_address_expiry_times_[target.address]))
+        continue;
     }
     const std::optional<DialFailure> failure = co_await DialMachine(target);
     if (!failure || (result && failure->kind < result->kind)) result = failure;
@@ -183,13 +195,14 @@ Task<std::optional<Transport::DialFailure>> Transport::DialMachine(DialTarget ta
 Task<> Transport::DialOnce(DialTarget target) {
   const uint64_t session_id = GenerateSessionId();
   const ConnectionPtr control = co_await ConnectSocket(target);
-  SpawnTask(executor_, DialBulkConnection(control, session_id));
+  const bool defers_bulk = listener_.GetJoinState().IsLikelyDeclined();
+  if (!defers_bulk) SpawnTask(executor_, DialBulkConnection(control, session_id));
   co_await GreetServer(control, Greeting::Purpose::kControl, session_id);
   const std::shared_ptr<const HelloExchange> exchange = hello_exchange_;
   co_await exchange->WriteHello(*control, CreateHello());
   CheckWorkerVersion(co_await control->ReadMessage<uint32_t>("protocol version"));
   const Hello hello = co_await exchange->ReadServerHello(*control);
-  co_await NegotiateSession(control, session_id, hello, /*is_dialled=*/true);
+  co_await NegotiateSession(control, session_id, hello, /*is_dialled=*/true, defers_bulk);
   names_by_address_[target.address] = hello.name;
 }
 
@@ -250,7 +263,7 @@ void Transport::AddBulkConnection(uint64_t session_id, ConnectionPtr connection)
 }
 
 Task<> Transport::NegotiateSession(ConnectionPtr control, uint64_t session_id, const Hello& hello,
-                                   bool is_dialled) {
+                                   bool is_dialled, bool dials_bulk) {
   if (IsOwnHello(hello, options_)) co_return;
   if (const std::string reason = listener_.OnHello(hello, is_dialled); !reason.empty()) {
     throw DeclinedError("{}", reason);
@@ -266,6 +279,7 @@ Task<> Transport::NegotiateSession(ConnectionPtr control, uint64_t session_id, c
     throw Error("neither this worker nor {} has met a worker of stage 0 yet", hello.name);
   }
 
+  if (dials_bulk) SpawnTask(executor_, DialBulkConnection(control, session_id));
   const std::function<bool()> has_bulk = [this, session_id] {
     return unpaired_bulk_connections_.contains(session_id);
   };

@@ -16,8 +16,9 @@ constexpr Duration kMinBackoff = std::chrono::milliseconds(500);
 constexpr int kMaxBackoffExponent = 4;
 // The least delay of a first start. When a whole cluster starts, an answer takes about this long.
 constexpr Duration kMinFirstStartBackoff = std::chrono::seconds(2);
-// The mean pause between two attempts at an overloaded address.
-constexpr Duration kDelegationBackoff = std::chrono::seconds(2);
+// An attempt of a first start that outlasts the timeout of a TCP connection is in the queue of a
+// live worker. For this long no other begins, which would only lengthen another queue.
+constexpr Duration kMaxQueueDelay = std::chrono::seconds(5);
 // An attempt that fails later has timed out, possibly because its address is overloaded.
 constexpr Duration kMaxAnswerDelay = std::chrono::seconds(1);
 
@@ -34,12 +35,15 @@ Admission::Admission(const std::vector<std::string>& join_addresses, bool can_wo
 
 // A mismatch is retried without backoff, because its deadline decides which worker exits.
 std::optional<std::string> Admission::SelectAddress(Time now) {
+  const bool is_queued =
+      !is_restart_ && std::ranges::any_of(attempts_by_address_, [&](const auto& entry) {
+        return entry.second.is_pending && now < entry.second.start_time + kMaxQueueDelay;
+      });
   std::optional<std::string> selected;
   Time oldest_time = now - kAddressRetryInterval;
   for (const auto& [address, attempts] : attempts_by_address_) {
-    const bool is_due =
-        !has_backoff_ || attempts.last_failure == ConnectFailure::kMismatch ||
-        (now >= next_attempt_time_ && (!IsDelegating(now) || address == delegation_->first));
+    const bool is_due = !has_backoff_ || attempts.last_failure == ConnectFailure::kMismatch ||
+                        (now >= next_attempt_time_ && !is_queued);
     if (!is_due || attempts.is_pending || attempts.start_time > oldest_time) continue;
     if (attempts.IsSelf() && now < attempts.start_time + kOwnAddressLifetime) continue;
     selected = address;
@@ -57,10 +61,6 @@ std::optional<std::string> Admission::SelectAddress(Time now) {
 
 Duration Admission::AddJitter(Duration duration) {
   return duration / 2 + Duration(random_() % duration.count());
-}
-
-bool Admission::IsDelegating(Time now) const {
-  return has_backoff_ && delegation_ && now < delegation_->second;
 }
 
 void Admission::RecordAnswer(const std::string& address) {
@@ -82,6 +82,7 @@ void Admission::ForgetAnswers() {
 
 void Admission::OnConnectFailed(const std::string& address, ConnectFailure failure,
                                 const std::string& reason, Time now) {
+  if (!attempts_by_address_.contains(address)) return;
   // The address may have been reused for another job. That proves nothing about this worker.
   if (failure == ConnectFailure::kOtherSecret) {
     failure = is_restart_ ? ConnectFailure::kUnreachable : ConnectFailure::kMismatch;
@@ -90,13 +91,6 @@ void Admission::OnConnectFailed(const std::string& address, ConnectFailure failu
   if (std::exchange(attempts.is_pending, false) && now < attempts.start_time + kMaxAnswerDelay) {
     unanswered_count_ = std::max(unanswered_count_ - 1, 0);  // It may have been reset meanwhile.
     next_attempt_time_ = now;
-  }
-  if (delegation_ && delegation_->first == address) delegation_.reset();
-  if (const auto end_time = std::exchange(delegation_end_time_, std::nullopt);
-      end_time && failure == ConnectFailure::kDeclined) {
-    delegation_ = {address, *end_time};
-    unanswered_count_ = 0;
-    next_attempt_time_ = now + AddJitter(kDelegationBackoff);
   }
   if (attempts.last_failure != ConnectFailure::kMismatch) {
     attempts.mismatch_deadline =
@@ -157,15 +151,17 @@ bool Admission::MayStartWithoutSession() const {
   return std::all_of(attempts_by_address_.begin(), attempts_by_address_.end(),
                      [this](const auto& entry) {
                        const std::optional<ConnectFailure>& failure = entry.second.last_failure;
-                       return entry.second.IsSelf() || (can_work_alone_ && failure &&
-                              (failure != ConnectFailure::kMismatch || ToleratesMismatches()));
+                       return entry.second.IsSelf() ||
+                              (can_work_alone_ && failure &&
+                               (failure != ConnectFailure::kMismatch || ToleratesMismatches()));
                      });
 }
 
 std::string Admission::DescribeWait() const {
   std::string text = "a connection to another worker";
   for (const auto& [address, attempts] : attempts_by_address_) {
-    if (attempts.last_failure && !attempts.IsSelf()) text += fmt::format("; {}: {}", address, attempts.reason);
+    if (attempts.last_failure && !attempts.IsSelf())
+      text += fmt::format("; {}: {}", address, attempts.reason);
   }
   return text;
 }

@@ -25,7 +25,8 @@ class Admission {
   std::optional<std::string> SelectAddress(Time now);
 
   // Throws Error once a mismatch has persisted, unless this is a restart with another address left.
-  // For a restart, an address with another secret is only unreachable.
+  // For a restart, an address with another secret is only unreachable. Ignores other addresses
+  // than the join addresses.
   void OnConnectFailed(const std::string& address, ConnectFailure failure,
                        const std::string& reason, Time now);
 
@@ -36,9 +37,6 @@ class Admission {
   void RecordAnswer(const std::string& address);
   // Until its next attempt ends, every address counts as unanswered, except this worker's own.
   void ForgetAnswers();
-  // The worker that has just sent its hello is overloaded, and asks all other join addresses
-  // itself. If that attempt is declined, only its address is dialled, and rarely, until `end_time`.
-  void DelegateSearch(Time end_time) { delegation_end_time_ = end_time; }
   // Many joiners wait for this worker's answers, so it dials all addresses at the fastest pace.
   void DisableBackoff() { has_backoff_ = false; }
 
@@ -66,7 +64,6 @@ class Admission {
   };
 
   std::vector<std::string> ListAddresses(FunctionRef<bool(const Attempts&)> is_selected) const;
-  bool IsDelegating(Time now) const;
   bool ToleratesMismatches() const;
   Duration AddJitter(Duration duration);
 
@@ -76,8 +73,6 @@ class Admission {
   std::mt19937_64 random_;
   int unanswered_count_ = 0;
   bool has_backoff_ = true;
-  std::optional<Time> delegation_end_time_;  // From DelegateSearch to the end of that attempt.
-  std::optional<std::pair<std::string, Time>> delegation_;  // The address, and the end.
   Time next_attempt_time_ = Time::min();
 };
 

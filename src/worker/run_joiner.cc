@@ -76,7 +76,7 @@ Task<> RunJoiner::JoinRun(std::string fork_error, bool needs_data) {
   waiting_for_.clear();
   services_.transport.AcceptSessions(std::move(run));
   const Time search_start_time = GetMonotonicTime();
-  selector_.BeginSearch(search_start_time);
+  selector_.BeginSearch(endpoint_.GetAdvertisedAddress(), search_start_time);
   for (bool is_reported = false, is_published = false;; co_await SleepFor(kEventLoopPollInterval)) {
     ApplySelection();
     if (has_joined_ || services_.exit.HasBegun()) co_return;  // From here on the node dials.
@@ -206,6 +206,11 @@ void RunJoiner::ApplySelection() {
 }
 
 JoinState RunJoiner::GetJoinState() const { return selector_.GetJoinState(GetMonotonicTime()); }
+
+bool RunJoiner::MayDelayHello(const Hello& hello) const {
+  return !services_.exit.HasBegun() &&
+         selector_.MayDelayHello(services_.transport.GetRunIdentity(), hello);
+}
 
 std::string RunJoiner::OnHello(const Hello& hello, bool is_dialled) {
   if (services_.exit.HasBegun()) return "this worker is exiting";

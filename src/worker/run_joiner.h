@@ -26,6 +26,7 @@ class RunJoiner {
 
   // As in TransportListener.
   JoinState GetJoinState() const;
+  bool MayDelayHello(const Hello& hello) const;
   std::string OnHello(const Hello& hello, bool is_dialled);
   void OnConnectFailed(const std::string& address, ConnectFailure failure,
                        const std::string& reason);
@@ -41,6 +42,7 @@ class RunJoiner {
   // Sets the fields of `status` that say how the worker has selected its run, or why it has not.
   void FillStatus(StatusReport& status) const;
   std::map<WorkerName, ConflictingRun> ListConflicts() const;
+  bool IsReferred() const { return selector_.IsReferred(); }
   bool HasStoredRun() const { return selector_.options().has_stored_run; }
 
  private:

@@ -18,8 +18,6 @@ using std::chrono::seconds;
 // After this time, the join addresses that Admission has not selected yet are dialled at once,
 // unless one is crowded.
 constexpr Duration kMaxFirstDialDelay = seconds(2);
-// After this time, a worker asks all its join addresses, which the crowded one may not reach.
-constexpr Duration kMaxDelegationDuration = seconds(24);
 // A running peer may be about to adopt the fork that explains this worker's arguments.
 constexpr Duration kArgumentRefusalDelay = seconds(3);
 // The same for an empty worker while one of its join addresses has not answered.
@@ -71,11 +69,19 @@ RunSelector::RunSelector(RunSelectorOptions options, Time now)
     : options_(std::move(options)),
       admission_(options_.join_addresses, options_.has_stored_run || options_.has_single_stage,
                  options_.random_seed, options_.has_stored_run),
+      delegation_(options_.join_addresses, options_.random_seed + 1),
       start_time_(now),
       run_start_time_(now - options_.run_age),
       search_results_{{options_.name, options_.has_stored_run}},
       search_change_time_(now) {
   if (options_.is_launched || options_.is_new_run) search_end_time_ = now;
+}
+
+void RunSelector::BeginSearch(std::string advertised_address, Time now) {
+  search_start_time_ = now;
+  delegation_.SetOwnAddress(std::move(advertised_address));
+  // Its questions then precede those of the joiners, which all wait for its result.
+  if (delegation_.is_join_address() && IsSearching()) admission_.DisableBackoff();
 }
 
 bool RunSelector::HasOwnRun() const {
@@ -93,25 +99,26 @@ bool RunSelector::AcceptsFork(const RunIdentity& local, const RunIdentity& fork)
 }
 
 JoinState RunSelector::GetJoinState(Time now) const {
-  std::set<std::string> join_addresses;
+  JoinState state{.has_history = HasHistory(),
+                  .is_history_damaged = options_.is_history_damaged,
+                  .is_running = is_running_,
+                  .must_adopt_run = !GetOwnError().empty(),
+                  .search_results = {{options_.name, true}},
+                  .search_round = search_round_,
+                  .has_found_run = !found_run_.empty(),
+                  .may_start_new_run = MayStartNewRun(),
+                  .given_settings = options_.given_settings,
+                  .retention = options_.retention,
+                  .committed_step = committed_step_,
+                  .run_age_us = HasOwnRun() ? (now - run_start_time_).count() : 0,
+                  .is_new_run = options_.is_new_run};
   if (!HasHistory() && !options_.is_launched) {
-    join_addresses.insert(options_.join_addresses.begin(), options_.join_addresses.end());
+    state.search_results = search_results_;
+    delegation_.FillJoinState(state);
+    state.awaits_start &= !is_running_;
   }
-  return {.has_history = HasHistory(),
-          .is_history_damaged = options_.is_history_damaged,
-          .is_running = is_running_,
-          .must_adopt_run = !GetOwnError().empty(),
-          .search_results = search_results_,
-          .search_round = search_round_,
-          .has_found_run = !found_run_.empty(),
-          .may_start_new_run = MayStartNewRun(),
-          .join_addresses = std::move(join_addresses),
-          .is_crowded = IsCrowded(),
-          .given_settings = options_.given_settings,
-          .retention = options_.retention,
-          .committed_step = committed_step_,
-          .run_age_us = HasOwnRun() ? (now - run_start_time_).count() : 0,
-          .is_new_run = options_.is_new_run};
+  if (IsSearching()) state.unreachable_addresses = ListUnreachableAddresses();
+  return state;
 }
 
 void RunSelector::BeginSearchRound(uint32_t round, Time now) {
@@ -158,23 +165,24 @@ bool RunSelector::AreJoinAddressesAmong(const std::set<std::string>& addresses) 
   });
 }
 
-// If all workers of a large cluster asked every join address, and again until those had asked each
-// other, the handshakes would take those few machines minutes (journal/thousand-workers.md).
-void RunSelector::ObserveCrowding(const RunIdentity& local, const Hello& hello, bool is_dialled) {
-  if (!is_dialled) {
-    if (!IsCrowded()) joiner_names_.insert(hello.name);
-    if (IsCrowded()) admission_.DisableBackoff();
-    return;
+// A join address without data starts no run, so once its search has ended, it needs this worker.
+bool RunSelector::OfferDelegate(const RunIdentity& local, const Hello& hello) {
+  const bool lacks_data = local.data_digest && !hello.run.data_digest && !delegation_.IsReferred();
+  if (HasOwnRun() || !search_start_time_ || (lacks_data && hello.join_state.may_start_new_run)) {
+    return false;
   }
-  const JoinState& peer = hello.join_state;
-  // The peer may be waiting for a worker that has dialled this one, or for this one's data.
-  const bool is_needed = !joiner_names_.empty() ||
-                         (peer.may_start_new_run && local.data_digest && !hello.run.data_digest);
-  if (peer.is_crowded && !is_needed && !HasOwnRun() && search_start_time_ &&
-      AreJoinAddressesAmong(peer.join_addresses)) {
-    admission_.DelegateSearch(*search_start_time_ + kMaxDelegationDuration);
-    may_dial_all_ = false;
-  }
+  return delegation_.OnAnswer(hello.join_state, /*may_follow_referral=*/!lacks_data);
+}
+
+bool RunSelector::MayDelayHello(const RunIdentity& local, const Hello& hello) const {
+  const bool needs_peer = MayStartNewRun() && !local.data_digest && hello.run.data_digest &&
+                          !hello.join_state.is_referred;
+  return hello.join_state.awaits_start && !is_running_ && !HasHistory() && !needs_peer;
+}
+
+std::vector<std::string> RunSelector::ListUnreachableAddresses() const {
+  return delegation_.IsDelegating() ? delegation_.ListUnreachableAddresses()
+                                    : admission_.ListUnreachableAddresses();
 }
 
 bool RunSelector::HasEndedSearch(const JoinState& peer) const {
@@ -203,6 +211,8 @@ void RunSelector::OnOtherProtocolVersion() {
 void RunSelector::OnConnectFailed(const std::string& address, ConnectFailure failure,
                                   const std::string& reason, Time now) {
   if (is_running_) return;
+  delegation_.OnConnectFailed(address, failure, now);
+  may_dial_all_ &= !delegation_.IsDelegating();
   try {
     admission_.OnConnectFailed(address, failure, reason, now);
   } catch (const Error& error) {
@@ -338,7 +348,13 @@ Decision RunSelector::OnHello(const RunIdentity& local, const Hello& hello, bool
                                             : ConsiderNewRun(local, hello, is_dialled, now);
   }
   if (decision.action != Action::kWait) MergeRunAge(hello.join_state, now);
-  if (!is_dialled || decision.action == Action::kWait) ObserveCrowding(local, hello, is_dialled);
+  if (!is_dialled) {
+    delegation_.RecordJoiner(hello);
+    if (delegation_.IsCrowded() && delegation_.is_join_address()) admission_.DisableBackoff();
+  } else if (decision.action != Action::kAdopt && OfferDelegate(local, hello) &&
+             decision.action == Action::kProceed) {
+    return WaitFor(fmt::format("{} has referred this worker to another", hello.name));
+  }
   return decision;
 }
 
@@ -347,6 +363,10 @@ std::vector<std::string> RunSelector::SelectAddresses(Time now) {
     BeginSearchRound(search_round_ + 1, now);
   }
   std::vector<std::string> addresses;
+  if (delegation_.IsDelegating()) {
+    if (const auto address = delegation_.SelectDelegate(now)) addresses.push_back(*address);
+    if (!delegation_.TakeOwnAttempt(now)) return addresses;
+  }
   if (has_met_peer_ && search_start_time_ && now > *search_start_time_ + kMaxFirstDialDelay &&
       std::exchange(may_dial_all_, false)) {
     addresses = admission_.ListUnaskedAddresses();
@@ -370,7 +390,7 @@ std::string RunSelector::DescribeWait() const {
 }
 
 std::string RunSelector::DescribeBlockedSearch() const {
-  const std::vector<std::string> addresses = admission_.ListUnreachableAddresses();
+  const std::vector<std::string> addresses = ListUnreachableAddresses();
   if (!IsSearching() || !GetOwnError().empty() || addresses.empty()) return "";
   return fmt::format(
       "no new run starts until there is an answer from {}, which may have a stored run. Start a "
@@ -400,7 +420,7 @@ Decision RunSelector::SelectAction(const RunIdentity& local, bool has_session, T
     run_start_time_ = now;
   }
   is_running_ = true;
-  search_results_ = {{options_.name, true}};
+  for (auto& [name, is_complete] : search_results_) is_complete = true;
   found_run_.clear();
   return {Action::kProceed};
 }

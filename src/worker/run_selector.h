@@ -9,15 +9,13 @@
 
 #include "transport/handshake.h"
 #include "worker/admission.h"
+#include "worker/search_delegation.h"
 
 namespace farpipe {
 
 // A search for a stored run that has learned nothing for this long begins a new round, so that it
 // forgets the workers that have been renamed or removed from --join meanwhile.
 inline constexpr std::chrono::seconds kSearchRoundTimeout{30};
-
-// See JoinState::is_crowded.
-inline constexpr size_t kMinCrowdedJoinerCount = 32;
 
 struct RunSelectorOptions {
   WorkerName name;
@@ -82,8 +80,10 @@ class RunSelector {
   void SetArgumentError(std::string error) { options_.argument_error = std::move(error); }
   void SetNewRunError(std::string error) { options_.new_run_error = std::move(error); }
   // The worker has its address and its data. Until then it only follows forks.
-  void BeginSearch(Time now) { search_start_time_ = now; }
+  void BeginSearch(std::string advertised_address, Time now);
 
+  // See TransportListener.
+  bool MayDelayHello(const RunIdentity& local, const Hello& hello) const;
   // `local` is the worker's present identity. Never returns kRefuse; SelectAction does.
   Decision OnHello(const RunIdentity& local, const Hello& hello, bool is_dialled, Time now);
   void OnConnectFailed(const std::string& address, ConnectFailure failure,
@@ -104,6 +104,8 @@ class RunSelector {
   std::string DescribeBlockedSearch() const;
   // One sentence if JoinState::is_new_run.
   std::string DescribeNewRun(Time now) const;
+  // See NodeOptions::was_referred.
+  bool IsReferred() const { return delegation_.IsReferred(); }
   const std::string& GetOwnError() const { return options_.GetOwnError(); }
   const RunSelectorOptions& options() const { return options_; }
 
@@ -118,8 +120,9 @@ class RunSelector {
   void MergeSearch(const Hello& hello, bool is_dialled, Time now);
   void UpdateSearch(Time now);
   bool AreJoinAddressesAmong(const std::set<std::string>& addresses) const;
-  void ObserveCrowding(const RunIdentity& local, const Hello& hello, bool is_dialled);
-  bool IsCrowded() const { return joiner_names_.size() >= kMinCrowdedJoinerCount; }
+  // Returns whether the worker is referred to another than the sender of `hello`.
+  bool OfferDelegate(const RunIdentity& local, const Hello& hello);
+  std::vector<std::string> ListUnreachableAddresses() const;
   // Whether the search of `peer` has ended, or will when it reads this worker's hello.
   bool HasEndedSearch(const JoinState& peer) const;
   void MergeRunAge(const JoinState& peer, Time now);
@@ -133,11 +136,11 @@ class RunSelector {
 
   RunSelectorOptions options_;
   Admission admission_;
+  SearchDelegation delegation_;
   Time start_time_;
   Time run_start_time_;
   bool is_running_ = false;
   Step committed_step_;
-  std::set<WorkerName> joiner_names_;  // Of the first workers that have dialled this one.
 
   std::optional<Time> search_start_time_;
   std::optional<Time> search_end_time_;

@@ -47,6 +47,7 @@ class Worker final : private TransportListener {
                        const std::string& reason) override;
   void OnClientRefused(const std::string& host, const std::string& reason) override;
   JoinState GetJoinState() override;
+  bool MayDelayHello(const Hello& hello) override { return joiner_.MayDelayHello(hello); }
   std::string OnHello(const Hello& hello, bool is_dialled) override;
   void OnOtherProtocolVersion() override { joiner_.OnOtherProtocolVersion(); }
   void OnNameTaken(const std::string& reason) override;
@@ -251,6 +252,7 @@ void Worker::StartNode() {
     data_loader_.RejectDataset();
   }
   node_options_.address = endpoint_.GetAdvertisedAddress();
+  node_options_.was_referred = joiner_.IsReferred();
   node_options_.run_id = ComputeOriginalRunId(options_.config, data_digest);
   console_.PrintLine(fmt::format(
       "Joined run {}{}", (history.empty() ? node_options_.run_id : history.back().run_id).ToHex(),

@@ -52,6 +52,11 @@ class TestPeer : public TransportListener {
   void OnClientRefused(const std::string& /*host*/, const std::string& reason) override {
     refusals.push_back(reason);
   }
+  JoinState GetJoinState() override { return join_state; }
+  bool MayDelayHello(const Hello& /*hello*/) override {
+    delayed_hello_count += delays_hellos ? 1 : 0;
+    return delays_hellos;
+  }
   std::string OnHello(const Hello& hello, bool /*is_dialled*/) override {
     hellos.push_back(hello);
     return "";
@@ -64,6 +69,9 @@ class TestPeer : public TransportListener {
   asio::io_context io_context;
   Transport transport;
   bool is_paused = false;  // Like SIGSTOP: the event loop does not run, but the kernel does.
+  JoinState join_state;
+  bool delays_hellos = false;
+  int delayed_hello_count = 0;
   QueryHandler query_handler;
   std::function<void()> writable_handler;
   std::set<WorkerName> open_peers;

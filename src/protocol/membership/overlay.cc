@@ -14,7 +14,8 @@ constexpr Duration kUnusedSessionTimeout = 5 * kRefreshInterval / 4;
 // for their successors on the ring.
 constexpr Duration kRemoteSuccessorDelay = seconds(1);
 // For this long after its start, a worker whose sessions have not delivered any record yet dials no
-// further address. Otherwise each joiner would open a session with every --join address.
+// further address. Otherwise each joiner would open a session with every --join address. The same
+// holds for a referred worker, whose first records may predate the sessions among those addresses.
 constexpr Duration kFirstRecordTimeout = seconds(4);
 constexpr Duration kMaintenanceInterval = milliseconds(200);
 
@@ -137,7 +138,8 @@ Time Overlay::UpdateSessions() {
     publisher_.DropExpired();
   }
   const bool awaits_records =
-      membership_.ListReachable().size() == 1 && !router_.sessions().empty() &&
+      (membership_.ListReachable().size() == 1 || context_.options.was_referred) &&
+      !router_.sessions().empty() &&
       context_.now < context_.start_time.value_or(context_.now) + kFirstRecordTimeout;
   if (!awaits_records) dialer_.DialUnreachable();
   return next_time;

@@ -16,6 +16,8 @@ namespace {
 // The solver's time is linear in the workers, so this keeps its part of a core constant.
 constexpr Duration kMinInterval = milliseconds(50);
 constexpr Duration kIntervalPerWorker = milliseconds(2);
+// Until there are shares, the whole cluster may be waiting for them.
+constexpr Duration kMaxIntervalWithoutShares = milliseconds(300);
 // New shares must shorten the stages to this part, so that the noise of measurements moves nothing.
 constexpr double kShareChangeThreshold = 0.98;
 // See ClusterModel::has_large_change.
@@ -128,7 +130,6 @@ Coordinator::Coordinator(const Context& context, Overlay& overlay, const StageIn
       overlay_(overlay),
       inboxes_(inboxes),
       empty_cluster_(CreateClusterModel(*context.options.definition, context.options.settings)),
-      start_delay_(ComputeStartDelay(context.options)),
       standby_selector_(EstimateSumTransfers(context.options)) {
   SetOutputLinkSeconds(context.options, empty_cluster_);
   empty_cluster_.max_unbatched_host_count = context.options.thresholds.max_small_stage_replicas;
@@ -472,11 +473,7 @@ bool Coordinator::HasStoppedGrowing(const Snapshot& snapshot) {
   if (context_.step_duration > Duration()) return true;
   size_t replica_count = 0;
   for (const std::set<int>& stages : snapshot.current) replica_count += stages.size();
-  if (replica_count > max_replica_count_) {
-    max_replica_count_ = replica_count;
-    growth_time_ = context_.now;
-  }
-  return context_.now >= growth_time_ + start_delay_;
+  return start_gate_.Update(replica_count);
 }
 
 void Coordinator::UpdateShares(Snapshot& snapshot, const Hosting& ordered) {
@@ -542,6 +539,7 @@ void Coordinator::UpdateShares(Snapshot& snapshot, const Hosting& ordered) {
 
 Time Coordinator::RunCoordinatorRound(Step agreed_step) {
   standby_selector_.OnAgreedStep(agreed_step, context_.now);
+  start_gate_.ObserveMembers();
   // The share of a lost worker is reassigned at once.
   const size_t worker_count = overlay_.membership().ListReachable().size();
   const bool has_lost_worker = std::exchange(worker_count_, worker_count) > worker_count;
@@ -555,6 +553,7 @@ Time Coordinator::RunCoordinatorRound(Step agreed_step) {
   standby_planner_.ChargeUpdates(standbys, snapshot.cluster);
   PublishReplacements(snapshot, ordered);
   if (snapshot.is_complete && HasStoppedGrowing(snapshot)) UpdateShares(snapshot, ordered);
+  if (shares_.empty()) next_time_ = std::min(next_time_, context_.now + kMaxIntervalWithoutShares);
   empty_cluster_.stages = snapshot.cluster.stages;
   for (StageShares& stage : shares_) {
     stage.mirror_interval_steps = standby_planner_.mirror_interval_steps();

@@ -12,6 +12,7 @@
 #include "protocol/scheduling/solver.h"
 #include "protocol/scheduling/standby_planner.h"
 #include "protocol/scheduling/standby_selector.h"
+#include "protocol/scheduling/start_gate.h"
 #include "protocol/scheduling/takeover_planner.h"
 
 namespace farpipe {
@@ -59,8 +60,7 @@ class Coordinator {
   void PublishHosting(const Snapshot& snapshot, const Hosting& ordered, const Hosting& standbys);
   // To the workers with a JobFailure, which `snapshot` omits.
   void PublishReplacements(const Snapshot& snapshot, const Hosting& ordered);
-  // The first step waits until no further replica has joined for a while. Otherwise the first few
-  // would take all of it.
+  // See StartGate.
   bool HasStoppedGrowing(const Snapshot& snapshot);
   void UpdateShares(Snapshot& snapshot, const Hosting& ordered);
 
@@ -68,7 +68,6 @@ class Coordinator {
   Overlay& overlay_;
   const StageInboxes& inboxes_;
   ClusterModel empty_cluster_;  // Keeps what has been learned about the stages.
-  const Duration start_delay_;
   Time next_time_ = Time::min();
   size_t worker_count_ = 0;
   int64_t round_count_ = 0;
@@ -76,8 +75,7 @@ class Coordinator {
   std::vector<double> planned_work_;  // By stage; see ClusterModel::has_large_change.
   GuestGate guest_gate_;
   HostingCycleGuard cycle_guard_;
-  size_t max_replica_count_ = 0;
-  Time growth_time_{};
+  StartGate start_gate_{context_, overlay_.membership()};
   StandbySelector standby_selector_;
   StandbyPlanner standby_planner_{context_, overlay_.membership()};
   TakeoverPlanner takeover_planner_{context_, overlay_.membership()};

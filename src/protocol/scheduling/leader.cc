@@ -7,6 +7,7 @@
 #include "protocol/scheduling/cluster_model.h"
 #include "protocol/scheduling/member_assignments.h"
 #include "protocol/scheduling/stage_status.h"
+#include "protocol/scheduling/start_gate.h"
 
 namespace farpipe {
 namespace {
@@ -76,8 +77,12 @@ bool Leader::HasCurrentReports(const StageView& view) {
   };
   const bool awaits_standby = !overlay_.membership().ListStandbys(stage_).empty() &&
                               IsTakenOver(view) && std::ranges::none_of(view.replicas, has_state);
+  // Before the first commit, a few late replicas have little work to lose.
+  const bool has_enough_reports =
+      view.has_all_reports ||
+      (view.agreed_step == Step(0) && IsNearlyAll(view.replicas.size(), view.replica_count));
   const bool has_reports = report_gate_.Update(
-      context_.now, view.replica_count, view.has_all_reports && !is_alone && !awaits_standby,
+      context_.now, view.replica_count, has_enough_reports && !is_alone && !awaits_standby,
       ComputeBatchingDelay(context_, overlay_.membership()));
   return has_reports && view.reported_agreed_step <= view.agreed_step;
 }

@@ -14,6 +14,10 @@ constexpr Duration kMaxTreeWait = seconds(120);
 constexpr int64_t kMaxOtherWorkUs = int64_t{1} << 52;
 // A member is overloaded if its microbatches take this many times as long as planned.
 constexpr double kOverloadFactor = 1.4;
+// In a large stage, a member's first tasks share its core with handshakes, and each move needs four
+// more. Without planned costs, it is overloaded only after this delay, and by this much time.
+constexpr Duration kFirstMeasurementDelay = milliseconds(1500);
+constexpr double kMinUnplannedOverloadUs = 250'000;
 // A share is obsolete if it is more than this many times the largest of the newest shares.
 constexpr int kObsoleteShareFactor = 2;
 // If a whole site is slow, the previous stage's leader notices that within this time.
@@ -228,9 +232,16 @@ bool StepPlan::MarkOverloaded(std::vector<ReplicaLoad>& loads) const {
     const int share_count = share_counts_[member] > kObsoleteShareFactor * max_newest_share_count_
                                 ? max_newest_share_count_
                                 : share_counts_[member];
+    const bool is_noise =
+        found_us == nullptr && IsLarge() &&
+        (context_.now < open_time_.value_or(context_.now) + kFirstMeasurementDelay ||
+         owned_counts[member] * (cost_us - planned_us) < kMinUnplannedOverloadUs) &&
+        owned_counts[member] <= kOverloadFactor * (share_count + 1);
     has_marked |= loads[member].is_overloaded =
-        !loads[member].accepts_work || cost_us > kOverloadFactor * planned_us ||
-        owned_counts[member] * cost_us > kOverloadFactor * (share_count + 1) * planned_us;
+        !loads[member].accepts_work ||
+        (!is_noise &&
+         (cost_us > kOverloadFactor * planned_us ||
+          owned_counts[member] * cost_us > kOverloadFactor * (share_count + 1) * planned_us));
   }
   return has_marked;
 }

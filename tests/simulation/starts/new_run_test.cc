@@ -107,8 +107,9 @@ TEST_P(NewRunTest, RestartsOneByOneRemoveAnAddressThatHadAnswered) {
 
 // The only worker of a stage may be the late one, so there need not be a commit.
 TEST_P(NewRunTest, ALateWorkerJoinsAlthoughAnAddressHasDiedSinceTheRunBegan) {
+  cluster_.PreventCommits();
   StartPair({"x", "y"});
-  for (int count = 0; count < 100 && !cluster_.IsRunning("x"); ++count) cluster_.RunFor(20ms);
+  cluster_.RunFor(3s);
   ASSERT_TRUE(cluster_.IsRunning("x"));
   cluster_.KillWorker("y");
   cluster_.StartWorker("z", {1, {"x", "y"}});

@@ -14,6 +14,7 @@ constexpr Duration kTickInterval = 20ms;
 constexpr Duration kMaxLatency = 60ms;
 constexpr Duration kMaxDataDelay = 400ms;
 constexpr Duration kConnectTimeout = 2s;
+constexpr Duration kHandshakeTimeout = 6s;
 constexpr Duration kNodeDialInterval = 500ms;
 constexpr Duration kStepDuration = 1s;
 
@@ -178,16 +179,34 @@ void StartCluster::DialAddress(const std::string& name, const std::string& addre
   if (process.sessions.contains(address) || !process.dialled_addresses.insert(address).second)
     return;
   ScheduleEvent(kMaxLatency,
-                [this, hello = CreateHello(name), address] { AnswerDial(hello, address); });
+                [this, hello = CreateHello(name), address] { AcceptDial(hello, address); });
 }
 
-// As in Transport, each end sends its hello before it reads the other's.
-void StartCluster::AnswerDial(const Hello& hello, const std::string& address) {
+void StartCluster::QueueHandshakes(const std::string& address, int count,
+                                   std::function<void()> event) {
+  Machine& machine = machines_[address];
+  if (machine.process) machine.connection_count += count;
+  if (!machine.process || handshake_duration_ * count == Duration()) return event();
+  machine.handshake_end_time =
+      std::max(machine.handshake_end_time, now_) + handshake_duration_ * count;
+  events_.emplace(machine.handshake_end_time, std::move(event));
+}
+
+void StartCluster::AcceptDial(const Hello& hello, const std::string& address) {
+  QueueHandshakes(address, hello.join_state.IsLikelyDeclined() ? 1 : 2,
+                  [this, hello, address, deadline = now_ + kHandshakeTimeout] {
+                    AnswerDial(hello, address, deadline, now_ + kMaxHelloDelay);
+                  });
+}
+
+// As in Transport, each end sends its hello before it judges the other's.
+void StartCluster::AnswerDial(const Hello& hello, const std::string& address, Time deadline,
+                              Time answer_time) {
   std::optional<Process>& server = machines_[address].process;
   Process* client = FindSender(hello);
   if (client == nullptr) return;
   if (address == hello.name) return FailDial(hello, address, ConnectFailure::kSelf, "");
-  if (!AreConnected(hello.name, address)) {
+  if (!AreConnected(hello.name, address) || !machines_.at(address).accepts_connections) {
     events_.emplace(now_ + kConnectTimeout, [this, hello, address] {
       FailDial(hello, address, ConnectFailure::kUnreachable, "timeout");
     });
@@ -200,6 +219,12 @@ void StartCluster::AnswerDial(const Hello& hello, const std::string& address) {
     server->selector.OnOtherProtocolVersion();
     return FailDial(hello, address, ConnectFailure::kMismatch, "the protocol version differs");
   }
+  if (now_ > deadline) return FailDial(hello, address, ConnectFailure::kUnreachable, "timeout");
+  if (now_ < answer_time && server->selector.MayDelayHello(server->run, hello)) {
+    events_.emplace(now_ + kTickInterval,
+                    [=, this] { AnswerDial(hello, address, deadline, answer_time); });
+    return;
+  }
   ++machines_.at(address).handshake_count;
   const Hello answer = CreateHello(address);
   const bool is_accepted = DeliverHello(address, hello, /*is_dialled=*/false).empty();
@@ -207,15 +232,21 @@ void StartCluster::AnswerDial(const Hello& hello, const std::string& address) {
     if (FindSender(hello) == nullptr) return;
     const std::string reason = DeliverHello(hello.name, answer, /*is_dialled=*/true);
     if (!reason.empty()) return FailDial(hello, answer.name, ConnectFailure::kDeclined, reason);
-    if (!is_accepted || FindSender(answer) == nullptr) {
-      return FailDial(hello, answer.name, ConnectFailure::kUnreachable, "closed");
-    }
-    FindSender(hello)->dialled_addresses.erase(answer.name);
-    FindSender(hello)->sessions.insert(answer.name);
-    FindSender(answer)->sessions.insert(hello.name);
-    SelectAction(hello.name);
-    SelectAction(answer.name);
+    QueueHandshakes(answer.name, hello.join_state.IsLikelyDeclined() ? 1 : 0,
+                    [=, this] { OpenSession(hello, answer, is_accepted); });
   });
+}
+
+void StartCluster::OpenSession(const Hello& hello, const Hello& answer, bool is_accepted) {
+  if (FindSender(hello) == nullptr) return;
+  if (!is_accepted || FindSender(answer) == nullptr) {
+    return FailDial(hello, answer.name, ConnectFailure::kUnreachable, "closed");
+  }
+  FindSender(hello)->dialled_addresses.erase(answer.name);
+  FindSender(hello)->sessions.insert(answer.name);
+  FindSender(answer)->sessions.insert(hello.name);
+  SelectAction(hello.name);
+  SelectAction(answer.name);
 }
 
 void StartCluster::SelectAction(const std::string& name) {
@@ -248,7 +279,7 @@ void StartCluster::AdvanceWorker(const std::string& name) {
         !process.arguments.is_resume_only) {
       process.run.data_digest = GetDataDigest(process.arguments.data_index);
     }
-    process.selector.BeginSearch(now_);
+    process.selector.BeginSearch(name, now_);
   }
   std::erase_if(process.sessions,
                 [&](const std::string& peer) { return !AreConnected(name, peer); });
@@ -257,10 +288,12 @@ void StartCluster::AdvanceWorker(const std::string& name) {
       DialAddress(name, address);
     return SelectAction(name);
   }
-  if (now_ % kNodeDialInterval == Duration()) {
+  // The node of a referred worker reaches its join addresses through its first session.
+  if (now_ % kNodeDialInterval == Duration() &&
+      (!process.selector.IsReferred() || process.sessions.empty())) {
     for (const std::string& address : process.arguments.join_addresses) DialAddress(name, address);
   }
-  if (now_ % kStepDuration == Duration() && !process.sessions.empty()) {
+  if (commits_steps_ && now_ % kStepDuration == Duration() && !process.sessions.empty()) {
     if (machine.committed_step == Step(0)) machine.first_commit_time = now_;
     process.selector.OnCommittedStep(++machine.committed_step);
   }

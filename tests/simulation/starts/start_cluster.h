@@ -48,10 +48,15 @@ class StartCluster {
     std::optional<Process> process;
     int partition_index = 0;
     std::string exit_error;
-    int handshake_count = 0;  // Of the connections that it has accepted.
+    int handshake_count = 0;   // Of the dials that it has accepted.
+    int connection_count = 0;  // A dial has one or two.
+    Time handshake_end_time;   // Of the last one in its queue.
+    bool accepts_connections = true;
   };
 
-  explicit StartCluster(uint64_t seed) : random_(seed) {}
+  // A machine needs `handshake_duration` for each connection that it accepts, one after the other.
+  explicit StartCluster(uint64_t seed, Duration handshake_duration = {})
+      : random_(seed), handshake_duration_(handshake_duration) {}
 
   // Returns the record of a new run, or of a fork of `history`.
   static RunRecord CreateRun(const std::vector<std::string>& overrides, uint64_t data_index,
@@ -63,6 +68,8 @@ class StartCluster {
   void WipeMachine(const std::string& name);
   // As `farpipe fork` does for one worker. Returns whether it has accepted.
   bool RequestFork(const std::string& name, const RunHistory& history);
+  // As if a stage had no worker.
+  void PreventCommits() { commits_steps_ = false; }
   // Calls `check` after each tick.
   void RunFor(
       Duration duration, const std::function<void()>& check = [] {});
@@ -82,7 +89,13 @@ class StartCluster {
   // Returns why the worker opens no session, or an empty string. It may restart.
   std::string DeliverHello(const std::string& name, const Hello& hello, bool is_dialled);
   void DialAddress(const std::string& name, const std::string& address);
-  void AnswerDial(const Hello& hello, const std::string& address);
+  // Calls `event` once `address` has made the handshakes of `count` connections.
+  void QueueHandshakes(const std::string& address, int count, std::function<void()> event);
+  void AcceptDial(const Hello& hello, const std::string& address);
+  // The client's timeout ends at `deadline`, and the server may delay its hello until
+  // `answer_time`.
+  void AnswerDial(const Hello& hello, const std::string& address, Time deadline, Time answer_time);
+  void OpenSession(const Hello& hello, const Hello& answer, bool is_accepted);
   void FailDial(const Hello& dialler, const std::string& address, ConnectFailure failure,
                 const std::string& reason);
   // Null if the process that sent `hello` has ended.
@@ -91,7 +104,9 @@ class StartCluster {
   void ScheduleEvent(Duration max_delay, std::function<void()> event);
 
   std::mt19937_64 random_;
+  Duration handshake_duration_;
   Time now_ = std::chrono::hours(24);
+  bool commits_steps_ = true;
   uint64_t process_count_ = 0;
   std::map<std::string, Machine> machines_;
   std::multimap<Time, std::function<void()>> events_;
