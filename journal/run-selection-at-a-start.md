@@ -44,7 +44,7 @@ dialled peers. Seed 191 of 200 started a second run. The flag now travels with t
 
 ## Details that the manual omits
 
-- A running worker answers for the members of its run, so a large cluster's workers need not all ask every address.
+- A running worker answers for its own `--join` addresses ([F414](bug-F414-second-run-after-timeout.md)), so a large cluster's workers need not all ask every address.
 - A worker that has met one of another release starts no new run, however long it waits.
 - A worker with a value that no run has exits with status 1 only once every `--join` address has answered, and a running worker has the same history.
 - With `--resume-only` and without `--join`, an empty worker exits with status 1.
