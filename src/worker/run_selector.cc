@@ -188,9 +188,7 @@ std::vector<std::string> RunSelector::ListUnreachableAddresses() const {
 bool RunSelector::HasEndedSearch(const JoinState& peer) const {
   return peer.may_start_new_run || peer.is_running ||
          (is_running_ && !peer.has_found_run && !peer.join_addresses.empty() &&
-          std::ranges::all_of(peer.join_addresses, [&](const std::string& address) {
-            return std::ranges::count(options_.join_addresses, address) > 0;
-          }));
+          std::ranges::includes(delegation_.join_addresses(), peer.join_addresses));
 }
 
 void RunSelector::UpdateSearch(Time now) {

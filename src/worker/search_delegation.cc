@@ -28,6 +28,8 @@ void SearchDelegation::RecordJoiner(const Hello& hello) {
   const JoinState& peer = hello.join_state;
   is_join_address_ |= !peer.is_referred;
   if (IsCrowded() || !joiner_names_.insert(hello.name).second) return;
+  // Its own --join list may omit it, but it answers for that address too.
+  if (peer.join_addresses.contains(own_address_)) join_addresses_.insert(own_address_);
   if (!peer.address.empty() && !peer.must_adopt_run && !join_addresses_.contains(peer.address) &&
       peer.join_addresses == join_addresses_) {
     referral_addresses_.push_back(peer.address);

@@ -37,6 +37,8 @@ class SearchDelegation {
   bool IsReferred() const { return IsDelegating() && delegate_->is_referral; }
   // Whether the worker is known to be in a --join list, so that others depend on its own search.
   bool is_join_address() const { return is_join_address_; }
+  // See JoinState.
+  const std::set<std::string>& join_addresses() const { return join_addresses_; }
   bool IsCrowded() const { return joiner_names_.size() >= kMinCrowdedJoinerCount; }
   // These three require IsDelegating. The first returns the delegate if it is to be dialled now.
   std::optional<std::string> SelectDelegate(Time now);

@@ -16,8 +16,8 @@ namespace {
 // The solver's time is linear in the workers, so this keeps its part of a core constant.
 constexpr Duration kMinInterval = milliseconds(50);
 constexpr Duration kIntervalPerWorker = milliseconds(2);
-// Until there are shares, the whole cluster may be waiting for them.
-constexpr Duration kMaxIntervalWithoutShares = milliseconds(300);
+// Applies while the whole cluster waits for the shares of its first step.
+constexpr Duration kMaxStartInterval = milliseconds(300);
 // New shares must shorten the stages to this part, so that the noise of measurements moves nothing.
 constexpr double kShareChangeThreshold = 0.98;
 // See ClusterModel::has_large_change.
@@ -553,7 +553,9 @@ Time Coordinator::RunCoordinatorRound(Step agreed_step) {
   standby_planner_.ChargeUpdates(standbys, snapshot.cluster);
   PublishReplacements(snapshot, ordered);
   if (snapshot.is_complete && HasStoppedGrowing(snapshot)) UpdateShares(snapshot, ordered);
-  if (shares_.empty()) next_time_ = std::min(next_time_, context_.now + kMaxIntervalWithoutShares);
+  if (shares_.empty() && context_.step_duration == Duration()) {
+    next_time_ = std::min(next_time_, context_.now + kMaxStartInterval);
+  }
   empty_cluster_.stages = snapshot.cluster.stages;
   for (StageShares& stage : shares_) {
     stage.mirror_interval_steps = standby_planner_.mirror_interval_steps();

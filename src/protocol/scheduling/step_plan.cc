@@ -15,7 +15,7 @@ constexpr int64_t kMaxOtherWorkUs = int64_t{1} << 52;
 // A member is overloaded if its microbatches take this many times as long as planned.
 constexpr double kOverloadFactor = 1.4;
 // In a large stage, a member's first tasks share its core with handshakes, and each move needs four
-// more. Without planned costs, it is overloaded only after this delay, and by this much time.
+// more. In the first steps, it is overloaded only after this delay, and by this much time.
 constexpr Duration kFirstMeasurementDelay = milliseconds(1500);
 constexpr double kMinUnplannedOverloadUs = 250'000;
 // A share is obsolete if it is more than this many times the largest of the newest shares.
@@ -233,7 +233,7 @@ bool StepPlan::MarkOverloaded(std::vector<ReplicaLoad>& loads) const {
                                 ? max_newest_share_count_
                                 : share_counts_[member];
     const bool is_noise =
-        found_us == nullptr && IsLarge() &&
+        found_us == nullptr && IsLarge() && context_.step_duration == Duration() &&
         (context_.now < open_time_.value_or(context_.now) + kFirstMeasurementDelay ||
          owned_counts[member] * (cost_us - planned_us) < kMinUnplannedOverloadUs) &&
         owned_counts[member] <= kOverloadFactor * (share_count + 1);

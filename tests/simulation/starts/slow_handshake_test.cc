@@ -59,6 +59,14 @@ TEST_P(SlowHandshakeTest, SixAddressesAdmitAllWorkersInSeconds) {
   EXPECT_LE(MeasureStartSeconds(), 6);
 }
 
+TEST_P(SlowHandshakeTest, AddressesNeedNotListThemselves) {
+  StartWorkers({"1", "2"}, 0, 1);
+  StartWorkers({"0", "2"}, 1, 2);
+  StartWorkers({"0", "1"}, 2, 3);
+  StartWorkers({"0", "1", "2"}, 3);
+  EXPECT_LE(MeasureStartSeconds(), 6);
+}
+
 TEST_P(SlowHandshakeTest, AddressesWithoutDataGetItFromAJoiner) {
   StartWorkers({"1", "2", "3"});
   EXPECT_LE(MeasureStartSeconds(), 10);
