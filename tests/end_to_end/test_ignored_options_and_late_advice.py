@@ -70,7 +70,8 @@ def test_advice_survives_the_replacement_of_the_first_leader(
         assert cluster.wait_for_step("s0a", len(cluster.read_commits("s0a")) + count)
 
     cluster.configure(["s0a", "s1a", "s1b", "s1c", "s1d"],
-                      {**ENDLESS_RUN, **FIXED_STAGES, "runtime.replay_delay_ms": 2000})
+                      {**ENDLESS_RUN, **FIXED_STAGES, "runtime.replay_delay_ms": 2000},
+                      ["s0a", "s1a"])
     cluster.switch_path.touch()
     cluster.start_worker("s1a", machine="faulty", fault_name="update_rounding")
     cluster.start_worker("s0a")

@@ -16,7 +16,8 @@ def read_advised_step(run, faulty_cluster, killed_name, remaining_name):
         assert faulty_cluster.wait_for_step("s0a", len(faulty_cluster.read_commits("s0a")) + count)
 
     faulty_cluster.configure(["s0a", "s1a", "s1b", "s1c", "s1d"],
-                             {**ENDLESS_RUN, **FIXED_STAGES, "runtime.replay_delay_ms": 2000})
+                             {**ENDLESS_RUN, **FIXED_STAGES, "runtime.replay_delay_ms": 2000},
+                             ["s0a", "s1a"])
     faulty_cluster.switch_path.touch()
     for name in ["s1a", "s0a"]:
         faulty_cluster.start_worker(name, machine="faulty" if name == "s1a" else None,
@@ -93,7 +94,8 @@ def test_advice_survives_a_replacement_before_the_next_worker_of_the_machine(
 
 
 def test_advice_names_a_suspect_that_died_before_the_third_result(run, cluster):  # noqa: F811
-    cluster.configure(["s0a", "s1a", "s1c", "s1d"], {**ENDLESS_RUN, **FIXED_STAGES})
+    cluster.configure(["s0a", "s1a", "s1c", "s1d"], {**ENDLESS_RUN, **FIXED_STAGES},
+                      ["s0a", "s1a"])
     cluster.switch_path.touch()
     cluster.start_worker("s1a", machine="faulty", fault_name="update_rounding")
     cluster.start_worker("s0a")
