@@ -39,11 +39,13 @@ std::optional<std::string> Admission::SelectAddress(Time now) {
       !is_restart_ && std::ranges::any_of(attempts_by_address_, [&](const auto& entry) {
         return entry.second.is_pending && now < entry.second.start_time + kMaxQueueDelay;
       });
+  const bool keeps_address = now < first_address_end_time_ && !ListUnreachableAddresses().empty();
   std::optional<std::string> selected;
   Time oldest_time = now - kAddressRetryInterval;
   for (const auto& [address, attempts] : attempts_by_address_) {
-    const bool is_due = !has_backoff_ || attempts.last_failure == ConnectFailure::kMismatch ||
-                        (now >= next_attempt_time_ && !is_queued);
+    const bool is_due =
+        !has_backoff_ || attempts.last_failure == ConnectFailure::kMismatch ||
+        (now >= next_attempt_time_ && !is_queued && (!keeps_address || attempts.last_failure));
     if (!is_due || attempts.is_pending || attempts.start_time > oldest_time) continue;
     if (attempts.IsSelf() && now < attempts.start_time + kOwnAddressLifetime) continue;
     selected = address;

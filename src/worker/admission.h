@@ -37,6 +37,9 @@ class Admission {
   void RecordAnswer(const std::string& address);
   // Until its next attempt ends, every address counts as unanswered, except this worker's own.
   void ForgetAnswers();
+  // Until `end_time`, no other address is dialled while the first one is unreachable. When a
+  // cluster starts at once, the address that listens first would otherwise get all joiners.
+  void KeepFirstAddressUntil(Time end_time) { first_address_end_time_ = end_time; }
   // Many joiners wait for this worker's answers, so it dials all addresses at the fastest pace.
   void DisableBackoff() { has_backoff_ = false; }
 
@@ -73,6 +76,7 @@ class Admission {
   std::mt19937_64 random_;
   int unanswered_count_ = 0;
   bool has_backoff_ = true;
+  Time first_address_end_time_ = Time::min();
   Time next_attempt_time_ = Time::min();
 };
 

@@ -18,6 +18,8 @@ using std::chrono::seconds;
 // After this time, the join addresses that Admission has not selected yet are dialled at once,
 // unless one is crowded.
 constexpr Duration kMaxFirstDialDelay = seconds(2);
+// Workers that are started at once listen within this time of each other.
+constexpr Duration kStartSpread = seconds(1);
 // A running peer may be about to adopt the fork that explains this worker's arguments.
 constexpr Duration kArgumentRefusalDelay = seconds(3);
 // The same for an empty worker while one of its join addresses has not answered.
@@ -80,8 +82,10 @@ RunSelector::RunSelector(RunSelectorOptions options, Time now)
 void RunSelector::BeginSearch(std::string advertised_address, Time now) {
   search_start_time_ = now;
   delegation_.SetOwnAddress(std::move(advertised_address));
+  if (!IsSearching()) return;
+  admission_.KeepFirstAddressUntil(now + kStartSpread);
   // Its questions then precede those of the joiners, which all wait for its result.
-  if (delegation_.is_join_address() && IsSearching()) admission_.DisableBackoff();
+  if (delegation_.is_join_address()) admission_.DisableBackoff();
 }
 
 bool RunSelector::HasOwnRun() const {

@@ -59,6 +59,14 @@ TEST_P(SlowHandshakeTest, SixAddressesAdmitAllWorkersInSeconds) {
   EXPECT_LE(MeasureStartSeconds(), 6);
 }
 
+TEST_P(SlowHandshakeTest, TheAddressThatListensFirstDoesNotGetAllJoiners) {
+  StartWorkers({"0", "1", "2"}, 2);
+  cluster_.RunFor(600ms);
+  StartWorkers({"0", "1", "2"}, 0, 2);
+  EXPECT_LE(MeasureStartSeconds(), 6);
+  EXPECT_LE(cluster_.machines()["2"].connection_count, 3 * kWorkerCount / 4);
+}
+
 TEST_P(SlowHandshakeTest, AddressesNeedNotListThemselves) {
   StartWorkers({"1", "2"}, 0, 1);
   StartWorkers({"0", "2"}, 1, 2);
