@@ -71,9 +71,20 @@ One run on Zen 5 machines, which are faster than those above, with all of these 
 
 Its logs showed two further causes, whose fixes came after it:
 
-- Two `--join` workers listened half a second late, so the third got 469 joiners, and answered the last after 3.9 s. For its first second, an empty worker now retries the address that has refused it.
+- Two `--join` workers listened half a second late, so the third got nearly all joiners, and had answered 469 dials after 4 s. For its first second, an empty worker now retries the address that has refused it.
   The price is that second, for a joiner that draws a dead address first.
 - 90% of step 1 was done at 9.4 s. At 9.6 s the coordinator took the roles of four leaders, whose handshakes had made their tasks look slow, and at 12.3 s those of three more. A406's floor for that verdict ends this.
+
+## Two tests that hold only by their seeds
+
+The rules for the wait and for step 1 first applied to every run, which shifted the schedules of two tests with 64 short microbatches. **Neither cause is fixed.** The rules now apply only to steps that are long enough for a
+start delay (over 128 microbatches, or 2 TFLOP), which is where they were measured. Those tests therefore run as before, and a small model with few microbatches does not get these gains.
+
+- **`FixedBatchTest.ALargerClusterIsNoSlowerIfLinksLimitTheStep`** bounds the gap after the loss of a site by three later steps. On three bases it failed with 9.8 s against 7.7, failed with 6.33 s against 6.29, and passed with
+  11.5 s, because the later steps took 5.0 s. In the trace of 6.33 s, the loss came 1.0 s after a commit, the peer timeout took 1.6 s, repeating the step 1.1 s, and its total crossed a link in 2.4 s instead of 1.6,
+  probably beside the next step's totals.
+- **`SiteChoiceTest.ThreeSitesAreNoSlowerWithSlowLinks`** gave 1.23 against its limit of 1.2, and 1.15 without the rule for step 1. Four seeds showed no trend (0.48 to 0.56 s either way). The selector measures all sites for two steps,
+  tries one site that is no faster, and returns, and each transition loses a step or two. Requiring any gain for that return gave 1.34, and requiring 8% gave 1.43, so both were dropped.
 
 ## What remains
 

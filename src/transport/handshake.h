@@ -14,7 +14,7 @@
 namespace farpipe {
 
 // Covers the handshake, the frames of protocol/ and the queries.
-inline constexpr uint32_t kProtocolVersion = 11;
+inline constexpr uint32_t kProtocolVersion = 12;
 
 // The first message of every connection, from the client.
 struct Greeting {

@@ -553,7 +553,7 @@ Time Coordinator::RunCoordinatorRound(Step agreed_step) {
   standby_planner_.ChargeUpdates(standbys, snapshot.cluster);
   PublishReplacements(snapshot, ordered);
   if (snapshot.is_complete && HasStoppedGrowing(snapshot)) UpdateShares(snapshot, ordered);
-  if (shares_.empty() && context_.step_duration == Duration()) {
+  if (shares_.empty() && IsStartingLongSteps(context_)) {
     next_time_ = std::min(next_time_, context_.now + kMaxStartInterval);
   }
   empty_cluster_.stages = snapshot.cluster.stages;

@@ -79,8 +79,8 @@ bool Leader::HasCurrentReports(const StageView& view) {
                               IsTakenOver(view) && std::ranges::none_of(view.replicas, has_state);
   // Before the first commit, a few late replicas have little work to lose.
   const bool has_enough_reports =
-      view.has_all_reports ||
-      (view.agreed_step == Step(0) && IsNearlyAll(view.replicas.size(), view.replica_count));
+      view.has_all_reports || (view.agreed_step == Step(0) && IsStartingLongSteps(context_) &&
+                               IsNearlyAll(view.replicas.size(), view.replica_count));
   const bool has_reports = report_gate_.Update(
       context_.now, view.replica_count, has_enough_reports && !is_alone && !awaits_standby,
       ComputeBatchingDelay(context_, overlay_.membership()));

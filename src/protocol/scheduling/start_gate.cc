@@ -10,6 +10,10 @@ constexpr Duration kMinQuietDuration = seconds(1);
 
 }  // namespace
 
+bool IsStartingLongSteps(const Context& context) {
+  return context.step_duration == Duration() && ComputeStartDelay(context.options) > Duration();
+}
+
 StartGate::StartGate(const Context& context, const Membership& membership)
     : context_(context),
       membership_(membership),

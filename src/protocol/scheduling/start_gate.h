@@ -9,6 +9,9 @@ namespace farpipe {
 // slow or have a failing network. Below 16, it must lack nothing.
 inline bool IsNearlyAll(size_t count, size_t total) { return 16 * count >= 15 * total; }
 
+// Whether the run is in its first steps, and those are long enough for ComputeStartDelay.
+bool IsStartingLongSteps(const Context& context);
+
 // Keeps the coordinator from dividing the first step while workers are still joining. Otherwise the
 // first few would take all of it.
 class StartGate {

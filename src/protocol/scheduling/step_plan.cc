@@ -4,6 +4,7 @@
 
 #include "base/random.h"
 #include "protocol/scheduling/reduction_tree.h"
+#include "protocol/scheduling/start_gate.h"
 
 namespace farpipe {
 namespace {
@@ -223,6 +224,7 @@ bool StepPlan::MarkOverloaded(std::vector<ReplicaLoad>& loads) const {
   for (const int owner : owners_) ++owned_counts[owner];
   int64_t least_us = std::numeric_limits<int64_t>::max();
   for (const ReplicaLoad& load : loads) least_us = std::min(least_us, load.costs.GetTotal());
+  const bool is_large_start = IsLarge() && IsStartingLongSteps(context_);
   bool has_marked = false;
   for (size_t member = 0; member < loads.size(); ++member) {
     const int64_t* found_us = FindOrNull(planned_costs_us_, members_[member]->GetName());
@@ -233,7 +235,7 @@ bool StepPlan::MarkOverloaded(std::vector<ReplicaLoad>& loads) const {
                                 ? max_newest_share_count_
                                 : share_counts_[member];
     const bool is_noise =
-        found_us == nullptr && IsLarge() && context_.step_duration == Duration() &&
+        found_us == nullptr && is_large_start &&
         (context_.now < open_time_.value_or(context_.now) + kFirstMeasurementDelay ||
          owned_counts[member] * (cost_us - planned_us) < kMinUnplannedOverloadUs) &&
         owned_counts[member] <= kOverloadFactor * (share_count + 1);
