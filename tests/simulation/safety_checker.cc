@@ -183,6 +183,16 @@ void SafetyChecker::RecordLogDamage(Machine& machine) {
   }
 }
 
+// A power loss can revert the removal of commits/pending. A start then restores the last records
+// that the truncation has removed, and leaves a gap before them.
+void SafetyChecker::RecordLogTruncation(Machine& machine) {
+  const DurableContents* earlier_contents = FindOrNull(disks_, machine.worker.name);
+  if (earlier_contents == nullptr) return;
+  DurableContents contents;
+  for (Step step = ReadDurableLog(machine, contents) + 1; step <= earlier_contents->log_end; ++step)
+    damaged_record_steps_.insert(step);
+}
+
 void SafetyChecker::OnDiskReplaced(Machine& machine) {
   disks_.erase(machine.worker.name);
   auditor_.AddGap(machine.worker.name);
