@@ -75,6 +75,8 @@ Its logs showed two further causes, whose fixes came after it:
   The price is that second, for a joiner that draws a dead address first.
 - 90% of step 1 was done at 9.4 s. At 9.6 s the coordinator took the roles of four leaders, whose handshakes had made their tasks look slow, and at 12.3 s those of three more. A406's floor for that verdict ends this.
 
+With both, 498 Zen 3 machines committed after 17.1 s, against 42 s without any of these changes ([the runs](where-the-time-goes.md#498-machines)).
+
 ## Two tests that hold only by their seeds
 
 The rules for the wait and for step 1 first applied to every run, which shifted the schedules of two tests with 64 short microbatches. **Neither cause is fixed.** The rules now apply only to steps that are long enough for a

@@ -46,7 +46,7 @@ as the machines. It has no slow start, so it understates cause 1. Cells are one 
 | 16, 4, 64, 1M | 0.68; 0.66 | 0.66; 0.68 |
 
 On 486 Zen 5 machines, a build without the last fix was **worse** than de0b64d2: 1.79 s against 0.81 s for one site. The second site was about 0.3 s behind, and central alone computed
-steps 10 to 17 in 1.05 s each. Then the roles changed dozens of times in 40 s, the guests grew to 56, and steps took up to 4.6 s. The final build has not run on machines.
+steps 10 to 17 in 1.05 s each. Then the roles changed dozens of times in 40 s, the guests grew to 56, and steps took up to 4.6 s. The final build took 1.03 s on 498 Zen 3 machines, against 1.21 s for east alone ([the runs](where-the-time-goes.md#498-machines)).
 
 **Tests:** `SiteTrialTest` and `SiteChoiceTest`. With long round trips, three sites take 1.08 times as long as the best one, and 1.55 times without the fixes; with slow links, 1.11 and 1.28.
 

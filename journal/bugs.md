@@ -454,8 +454,8 @@ those from 400 on in 074dfce0, and those from 500 on in the later work. [promise
 |F414|fixed|P21, P27|Empty workers whose `--join` address is away for 30 s start a second run ([journal](bug-F414-second-run-after-timeout.md))|
 |A402|open|P12, B4|With a commit interval above 1, workers that return from a partition make a healthy cluster repeat its steps. No test: it is a race, which its script hit at the third outage, after 2 minutes|
 |A404|open|P60, P92|A relayed export fails after outages of 3 s, and calls intact checkpoints missing. No test: it needs a network namespace, an outage within each transfer, and a timeout of 60 s|
-|A405|fixed in the simulator; the lead's run decides|P21|On 498 machines both start-up timeouts of 30 s run out, although every address is up ([journal](bug-A405-slow-start.md))|
-|A406|open, not checked again|P23|Going from 166 machines in one site to 498 in several lowered the goodput. No test: it needs hundreds of machines and a measured speed|
+|A405|partly fixed|P21|498 machines took a minute to their first commit. They take 17 s, against a target of 15, and a restart of stored workers is as slow as before ([journal](bug-A405-slow-start.md)). No test: it needs a measured time|
+|A406|partly fixed|P23|Three sites were slower than one alone. They no longer are on 498 machines, but two simulated shapes with short steps or few replicas take 1.25 and 1.5 times as long, and have no test ([journal](bug-A406-more-sites-are-slower.md))|
 |A407|open, not checked again|B4|Replicas behind one slow connection kept their microbatches for 17 s while others were idle. No test: it was seen once, has no script, and is a measured time|
 |A408|open|P44, P88|Every start takes quadratic time in the token files, and each file holds a descriptor, or two during a fork. Tests: `test_reads_at_a_start_are_linear_in_the_token_files`, `test_worker_holds_fewer_descriptors_than_token_files`|
 |A409|partly fixed|P119, P120|`plan` no longer takes exponential time in the sites, but 80 machines in 40 sites still take 133 s of CPU time, mostly in the simulation. Test: `PlacementSearchTest.EndsWithManySites`. The rest is a measured speed|
@@ -493,7 +493,7 @@ those from 400 on in 074dfce0, and those from 500 on in the later work. [promise
 |R504|fixed|P283, P286|A launched side branch archived another tokenizer|
 |R505|fixed|P283, P285|A launched side branch followed a source that had once made the same fork|
 |R507|fixed|P288|If a run was forked and all its workers were replaced during an outage of the archive, uploads stopped|
-|R508|fixed|P285|A worker that was added to a copied cluster let the copy fork the archive|
+|R508|fixed, apart from R524|P285|A worker that was added to a copied cluster let the copy fork the archive|
 |R509|fixed|P285|R500 remained during an outage of the archive ([journal](bug-R500-fork-behind-the-archive.md))|
 |M504|fixed|P37|After the fix of M413, a joiner with a shorter `commit_every` made all workers delete the steps of their `keep_last`|
 |S505|fixed|P37|After a rolling change of `commit_every`, an automatic pin could have only one stage, so a mirrored run ended with status 5|
@@ -520,7 +520,7 @@ those from 400 on in 074dfce0, and those from 500 on in the later work. [promise
 |A510|fixed|B4|If the start order gave the whole share to a site's only worker behind a slow link, it never withdrew, and every commit waited for its total (3.5 s instead of 0.1 s)|
 |A511|open|B4|A withdrawn worker behind 1 Mbit/s got no mirror in 180 s (1 of 80 stressed runs, mode mixed). Inferred, not traced: each new leader restarts with the newest snapshot. No fix was tried, and it has no expected-failure test.|
 |F506|fixed|P366|A stale worker at an absent peer's address forgot that peer, and forked alone|
-|F507|fixed|P366|A stale worker with damaged or missing `metadata` forked alone, and later one that had lost `audit_findings` too|
+|F507|fixed, apart from F528|P366|A stale worker with damaged or missing `metadata` forked alone, and later one that had lost `audit_findings` too|
 |F508|fixed|P46, P366|Replacements completed a majority against workers that did not know them, also after their restart or at a tie, so two sides forked|
 |A508|fixed|P112|After the fix of F402, a join beside one slow or blocked disk stopped all commits|
 |M520|fixed|P13|A mirror that was written but could not be read gave status 0|
@@ -538,7 +538,7 @@ those from 400 on in 074dfce0, and those from 500 on in the later work. [promise
 |M527|fixed|P13|After a partition, status 0 although retained snapshots were only in a site that was away|
 |F528|open|P366|A worker that has lost its roster forks without options once it meets a new worker that has a commit ([journal](bug-F528-new-worker-clears-a-lost-roster.md)). Test: `test_new_worker_with_its_own_commits_does_not_replace_a_lost_roster`|
 |S529|open|P37|A false status 5 after a rollback, or an upgrade with another `snapshot_every`, if a worker is away ([journal](bug-S529-false-status-5.md)). No test|
-|F530|fixed|P366|After a drain, a replacement and a restart, `fork --fork-at` needed `--force`. Two halves that drain together and restart apart, each with a replacement, can both fork with `--fork-at` ([journal](bug-F530-tie-after-a-drain-and-a-restart.md))|
+|F530|partly fixed|P366|After a drain, a replacement and a restart, `fork --fork-at` needed `--force`. Two halves that drain together and restart apart, each with a replacement, can both fork with `--fork-at` ([journal](bug-F530-tie-after-a-drain-and-a-restart.md))|
 |S531|open|P13|A run with one site stays in `mirroring` while a worker cannot read back or write a snapshot ([journal](bug-S531-one-site-waits-for-a-mirror.md)). No test|
 |F537|fixed|P334|The command that a refused worker printed could fork another run with the same secret ([journal](bug-F537-printed-fork-changes-another-run.md))|
 |F540|fixed|P45|`fork TARGET CONFIG` was refused after a fork to `update_delay = 1` had replaced CONFIG's `delayed_microbatches` ([journal](bug-F540-fork-with-a-replaced-delay.md))|
@@ -546,6 +546,7 @@ those from 400 on in 074dfce0, and those from 500 on in the later work. [promise
 |S535|fixed|P13|Repeating a `launch` that had ended with status 5, without its second site, gave 0 ([journal](bug-S535-repeated-launch-hides-status-5.md))|
 |S536|fixed|P49|The advice after a divergence took the noise between batches for a rise ([journal](bug-S536-advice-on-a-noisy-loss.md))|
 |S538|open|P49|After a change of `checkpoint.snapshot_every`, a late worker's advice can name a step that never was a snapshot, so its command is refused. No test: it depends on timing ([journal](bug-S538-advice-of-a-missing-snapshot.md))|
+|A541|open|B4, P23|`FixedBatchTest.ALargerClusterIsNoSlowerIfLinksLimitTheStep` and `SiteChoiceTest.ThreeSitesAreNoSlowerWithSlowLinks` miss their limits under slightly other schedules ([journal](bug-A405-slow-start.md#two-tests-that-hold-only-by-their-seeds))|
 
 ## Promises that conflict
 

@@ -428,3 +428,119 @@ The questions, written before any machine was started:
 14. On 24 machines, why is the gain over 074dfce0 smaller than under `launch`? What is the CPU time outside the tasks spent on, and how much would overlapping steps gain at most?
 15. On 498 machines, what does today's code wait for before its first commit (A405), and are three sites still slower than one (A406)? One machine cannot give so many workers a core each.
 16. What do the changes gain on 24, 192 and 498 machines, and does the main job's loss hold over its 400 steps?
+
+### Results
+
+`fenmark` ran on Zen 4 machines with int8 peaks of 275 to 429 GOP/s, on the corpus's first 10M tokens, timed from step 5. The build was 9796674b with F414's fix; later commits change starts and bugs only.
+The builds alternated. The 24 and the 192 machines ran at the same time, with separate links. Every commit of the new defaults had the digest of `farpipe train`. The other builds were not compared with their own `train`.
+
+The limit is 21.0 trillion operations over the machines' peaks times their speeds (7.43 trillion per second): **2.83 s.**
+
+| | s per step, each run | over the limit | goodput against 074dfce0 on 24 | target |
+| --- | --- | --- | --- | --- |
+| 074dfce0 | 9.65, 11.10, 10.03 | 3.5 | | |
+| de0b64d2, before this work | 6.97, 7.64, 7.21 | 2.5 | 1.39 | |
+| **Now, 24 machines** | 6.26, 6.19, 6.29 | **2.2** | **1.60**; pairs 1.54 to 1.79 | 2.0 and 1.7: **missed** |
+| The same with synchronous steps | 6.87 | 2.4 | 1.46 | |
+| **Now, 192 machines** | 3.87, 3.41, 3.42 | | **2.9**; the worst run 2.6 | 2.5 |
+| The same with synchronous steps | 3.64, 4.04, 5.05 | | 2.5 | |
+| efa8901, one run, steps 2 to 4 | 19.7 | 7.0 | 0.51 | |
+
+So [delayed microbatches](delayed-microbatches.md) gain about 9% by themselves. [7-bit products](seven-bit-products.md), [the guests' gate](guest-noise.md) and [the transport](traffic-cpu-time.md) gain about 5% together,
+which one run does not separate from noise. The workers' CPU time did not fall: 3.44 to 3.56 s each per step, against 3.44 to 3.58.
+
+With one of stage 5's two replicas at 30% speed, steps took 6.95 s (90% of the goodput), and with it dead 6.67 s (94%); one run each. Earlier runs on Zen 5 had 99% and all of it, so **the faster step has less slack,**
+although both are shorter than de0b64d2's step without a fault. The 1.3B job was not run. It stays synchronous, but gets 7-bit products.
+
+**The loss,** at the configuration's rate of 0.02, with 128 validation microbatches and one seed: exact, uncompressed bf16 1.8271; de0b64d2 1.8422 (+0.83%); with 7-bit products 1.8432; with the delay 1.8467 (**+1.07%**).
+Both changes together, which is the default, have no run of their own.
+
+### Why `launch` had shown 1.71 times, and machines 1.20
+
+The two figures came from different processors. `launch` ran on an AVX2 machine, and the cluster was Zen 5. This is de0b64d2 against 074dfce0, on 24 machines of each kind:
+
+| cores | step, s: old, new | ratio | CPU s per worker and step: old, new | of them in the event loop | fill, drain, sums and update, s: old, new |
+| --- | --- | --- | --- | --- | --- |
+| Zen 3 (AVX2), one pair | 17.76, 11.52 | 1.54 | 10.39, 6.43 | 0.37, 0.33 | 5.9, 4.3 |
+| Zen 4, medians of three | 10.03, 7.21 | 1.39 | 4.88, 3.56 | 0.27, 0.31 | 3.8, 3.0 |
+| Zen 5, one pair | 6.19, 5.22 | 1.19 | 3.10, 2.46 | 0.24, 0.31 | 2.4, 2.5 |
+
+Sampling and folding remove products, which are most of the time on AVX2 and far less of it on Zen 5. The tunnels, the event loop and the links' latency do not shrink, and the new code has about 40 updates per step
+instead of 25 to 28, because of standbys and guests. The rest, from 1.54 to 1.71, is probably the tunnels, which `launch` lacks; that was not measured.
+
+### Now on 24 machines
+
+The first run, steps 5 to 13, which took 5.66 to 7.78 s. Times count from a step's first task. Steps overlap, so a step's tasks span almost two of those intervals.
+
+| phase | machines | half finished, s | 90% | last | the last tenth: stages; causes |
+| --- | --- | --- | --- | --- | --- |
+| forward | 24 | 8.87 | 10.48 | 11.12 | 4, 0; waiting for others 93%, a slower machine 7% |
+| backward | 24 | 10.09 | 10.80 | 11.30 | 0, 4; waiting for others 89%, a slower machine 11% |
+| weight_gradient | 24 | 10.24 | 10.99 | 11.43 | 0, 4; waiting for others 89%, a slower machine 11% |
+| sum | 24 | 10.55 | 11.06 | 11.33 | 0, 3; waiting for others 85%, a slower machine 15% |
+| update | 24 | 11.09 | 11.65 | 11.91 | 0, 3; waiting for others 52%, a slower machine 48% |
+
+| share of the machines' time | all | central | east | west |
+| --- | --- | --- | --- | --- |
+| computing: sums, updates and loads | 8.4% | 9.8% | 8.0% | 7.1% |
+| computing: tasks | 73.8% | 71.2% | 76.8% | 73.6% |
+| on disk | 1.0% | 1.1% | 1.0% | 0.9% |
+| sending: CPU time outside the worker | 16.8% | 18.5% | 15.9% | 15.8% |
+| sending: the event loop's CPU time | 5.0% | 5.5% | 4.9% | 4.4% |
+| waiting for a gradient | 4.5% | 5.2% | 5.7% | 2.1% |
+| waiting for a later activation | 3.7% | 3.8% | 4.2% | 2.9% |
+| waiting for other replicas' sums | 5.5% | 6.8% | 4.0% | 5.6% |
+| waiting for the first activation of a step, or the codec | 4.2% | 3.1% | 1.3% | 8.7% |
+
+**What stands in the way.** Machines now compute for 82% of the time, against 69% with 074dfce0, so the schedule has little left. The workers' CPU time alone needs 4.1 s, and the kernel and the tunnels take another 17% of each core,
+which makes about 5.2 s of the 6.26. The target is 5.66 s. Each machine must do less:
+
+- 15 of the 39 updates per step are those of guests and standbys, and each also moves 5 to 10 MB. Without both, Zen 5 machines were 8% faster (4.55 and 4.65 s against 5.00 and 4.98, before the gate), but these uneven Zen 4 machines took 8.35 s.
+  So guests need a cost that is measured, and must leave when they stop paying.
+- Audits and moves repeat 8 to 9% of the forward tasks.
+- The protocol's rounds take 3% of a core on average, and 6% on a leader's. Their profile is flat. Limiting their rate might gain 1%, and was not merged.
+- A delay of 48 microbatches instead of 32 is modelled to gain 3%, and cost 0.4% of loss.
+
+### Now on 192 machines
+
+The second run, steps 5 to 19.
+
+| phase | machines | half finished, s | 90% | last | the last tenth: stages; causes |
+| --- | --- | --- | --- | --- | --- |
+| forward | 165 | 4.50 | 5.60 | 6.56 | 4, 3; a slower machine 63%, waiting for others 19%, more work 18% |
+| backward | 164 | 5.43 | 6.11 | 6.87 | 1, 4; a slower machine 57%, waiting for others 34%, more work 9% |
+| weight_gradient | 164 | 5.47 | 6.15 | 7.03 | 1, 4; a slower machine 59%, waiting for others 32%, more work 9% |
+| sum | 136 | 6.01 | 6.62 | 6.87 | 0, 1; waiting for others 76%, a slower machine 17%, more work 7% |
+| update | 164 | 6.76 | 7.13 | 8.18 | 4, 0; a slower machine 71%, waiting for others 20%, more work 10% |
+
+| share of the machines' time | all | central | east | west |
+| --- | --- | --- | --- | --- |
+| computing: sums, updates and loads | 7.1% | 9.2% | 5.7% | 6.0% |
+| computing: tasks | 20.0% | 23.6% | 18.3% | 17.3% |
+| on disk | 1.2% | 1.3% | 1.1% | 1.0% |
+| sending: CPU time outside the worker | 16.7% | 17.9% | 15.2% | 16.9% |
+| sending: the event loop's CPU time | 4.2% | 4.8% | 3.6% | 4.0% |
+| waiting for a gradient | 16.9% | 16.7% | 29.4% | 2.9% |
+| waiting for a later activation | 9.2% | 9.9% | 5.7% | 12.2% |
+| waiting for other replicas' sums | 22.9% | 26.1% | 19.9% | 22.4% |
+| waiting for the first activation of a step, or the codec | 12.0% | 11.0% | 3.6% | 22.8% |
+| waiting, with no further job | 11.9% | 3.4% | 17.4% | 16.5% |
+
+**What stands in the way.** Machines compute for a quarter of the time. An undelayed microbatch must still cross the pipeline between two updates of stage 0, and a quarter of the forward tasks are repetitions.
+
+### 498 machines
+
+A model of 2M parameters in 8 stages, with 996 microbatches of 32 tokens, every stage in every site, and three `--join` addresses. Each row is one run of three sites and one of east alone.
+The first 34 steps were compared with `farpipe train`, on one worker or on all of east, and were equal.
+
+| build, cores | first commit, s | three sites, s per step from step 5; the last 16 | one site | ratio |
+| --- | --- | --- | --- | --- |
+| de0b64d2, Zen 4 | 34 | 1.2; 1.09 | 0.9; 0.81 | 1.35 |
+| First versions of both fixes, 486 Zen 5 | 15.1 | 1.79; 2.20 | 0.81; 0.76 | 2.9 |
+| A406's fixes only, Zen 3 | 42 | 1.07; 0.87 | Only 12 steps | |
+| **e6657846, Zen 3** | **17.1** | 1.03; 0.89 | 1.21; 1.12 | **0.8** |
+
+The third row was meant to be the final build. It was made from a branch in the middle of a rebase, which nobody checked before the machines started.
+
+[A405](bug-A405-slow-start.md) misses its 15 s by 2 s, on the slowest kind of core. East's workers had joined after 3.4 to 5.1 s, so the rest is the wait before step 1 and that step. Step 2 took another 8.2 s. Neither was examined.
+[A406](bug-A406-more-sites-are-slower.md) holds in that run, but only east was timed alone.
