@@ -530,3 +530,7 @@ A model that had written none of these changes read them. It ran nothing.
 
 It also found races or weak assertions in six new tests. Their repairs were not reviewed again. One of them moves a fault:
 `test_dead_worker_with_a_copied_advertised_address_raises_an_alert` now kills its worker only after the peers have stored that it shares an address, which takes up to half a second.
+
+| test | change | independent review |
+| --- | --- | --- |
+| The simulator's check for gaps in a commit log | Seed 1444 cut steps 8 to 10 off a log and emptied its copy. A power loss brought back `commits/pending`, so the next start restored steps 9 and 10. The checker knew only of damage before a log's last intact record, and now also counts what a truncation removes | The product was right. As strict as the stated rule for logs of up to 256 steps, which all random schedules have. In a longer log, a cut in an earlier segment would also excuse gaps in the later ones |

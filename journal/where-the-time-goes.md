@@ -531,7 +531,7 @@ The second run, steps 5 to 19.
 ### 498 machines
 
 A model of 2M parameters in 8 stages, with 996 microbatches of 32 tokens, every stage in every site, and three `--join` addresses. Each row is one run of three sites and one of east alone.
-The first 34 steps were compared with `farpipe train`, on one worker or on all of east, and were equal.
+Up to 34 steps were compared with `farpipe train`, on one worker or on all of east, and were equal.
 
 | build, cores | first commit, s | three sites, s per step from step 5; the last 16 | one site | ratio |
 | --- | --- | --- | --- | --- |
