@@ -537,9 +537,9 @@ those from 400 on in 074dfce0, and those from 500 on in the later work. [promise
 |M526|fixed|P37|An absent worker's `[checkpoint]` settings were lost if they equalled those of the worker that reported it|
 |M527|fixed|P13|After a partition, status 0 although retained snapshots were only in a site that was away|
 |F528|open|P366|A worker that has lost its roster forks without options once it meets a new worker that has a commit ([journal](bug-F528-new-worker-clears-a-lost-roster.md)). Test: `test_new_worker_with_its_own_commits_does_not_replace_a_lost_roster`|
-|S529|open|P37|A false status 5 after a rollback, or an upgrade with another `snapshot_every`, if a worker is away ([journal](bug-S529-false-status-5.md)). No test|
+|S529|fixed|P37|A false status 5 after a rollback, or an upgrade with another `snapshot_every`, if a worker is away ([journal](bug-S529-false-status-5.md))|
 |F530|partly fixed|P366|After a drain, a replacement and a restart, `fork --fork-at` needed `--force`. Two halves that drain together and restart apart, each with a replacement, can both fork with `--fork-at` ([journal](bug-F530-tie-after-a-drain-and-a-restart.md))|
-|S531|open|P13|A run with one site stays in `mirroring` while a worker cannot read back or write a snapshot ([journal](bug-S531-one-site-waits-for-a-mirror.md)). No test|
+|S531|as decided for M16|P13|A run with one site stays in `mirroring` while a worker cannot read back or write a snapshot. `status` names that worker, and no longer speaks of a second site ([journal](bug-S531-one-site-waits-for-a-mirror.md))|
 |F537|fixed|P334|The command that a refused worker printed could fork another run with the same secret ([journal](bug-F537-printed-fork-changes-another-run.md))|
 |F540|fixed|P45|`fork TARGET CONFIG` was refused after a fork to `update_delay = 1` had replaced CONFIG's `delayed_microbatches` ([journal](bug-F540-fork-with-a-replaced-delay.md))|
 |S534|fixed|P67, P68|A second replacement at one address left a false `worker_unreachable` alert ([journal](bug-S534-alert-after-two-replacements.md))|
@@ -547,6 +547,7 @@ those from 400 on in 074dfce0, and those from 500 on in the later work. [promise
 |S536|fixed|P49|The advice after a divergence took the noise between batches for a rise ([journal](bug-S536-advice-on-a-noisy-loss.md))|
 |S538|open|P49|After a change of `checkpoint.snapshot_every`, a late worker's advice can name a step that never was a snapshot, so its command is refused. No test: it depends on timing ([journal](bug-S538-advice-of-a-missing-snapshot.md))|
 |A541|open|B4, P23|`FixedBatchTest.ALargerClusterIsNoSlowerIfLinksLimitTheStep` and `SiteChoiceTest.ThreeSitesAreNoSlowerWithSlowLinks` miss their limits under slightly other schedules ([journal](bug-A405-slow-start.md#two-tests-that-hold-only-by-their-seeds))|
+|M542|fixed|P37|After a change of `[checkpoint]` settings, a worker with a shorter log deleted a step that another one pinned ([journal](bug-M542-pin-of-a-deleted-step.md))|
 
 ## Promises that conflict
 

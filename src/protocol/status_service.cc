@@ -280,7 +280,7 @@ void StatusService::DescribeEnd(const std::vector<Stage>& missing_stages, RunSta
     }
   } else if (missing_stages.empty()) {
     status.phase = "mirroring";
-    status.waiting_for = "the final step is committed, and is being mirrored to a second site";
+    status.waiting_for = "the final step is committed, and the retained steps are being mirrored";
     for (const WorkerInfo* worker : overlay_.membership().ListReachable()) {
       if (worker->disk_error.empty()) continue;
       status.waiting_for +=

@@ -7,6 +7,16 @@ namespace {
 
 constexpr size_t kMaxChangeCount = 32;
 
+// The run of a listed step had reached it, and had deleted the snapshots that expired by then.
+bool HasExpiredBeforeRollback(const RetentionPolicy& policy, const RunHistory& history, Step step) {
+  return std::ranges::any_of(history, [&](const RunRecord& fork) {
+    return std::ranges::any_of(fork.listed_steps, [&](StepId listed) {
+      return !policy.IsRetainedSnapshot(step, listed.step) &&
+             IsInLine(history, listed.run_index, step);
+    });
+  });
+}
+
 }  // namespace
 
 void RetentionHistory::AddRules(const RetentionPolicy& policy,
@@ -41,6 +51,7 @@ void RetentionHistory::MergeChanges(const std::set<RetentionChange>& other_chang
 
 bool RetentionHistory::WasDiscarded(const RetentionPolicy& policy, const RunHistory& history,
                                     Step step) const {
+  if (HasExpiredBeforeRollback(policy, history, step)) return true;
   return std::ranges::any_of(changes, [&](const RetentionChange& change) {
     RetentionPolicy previous = policy.ReplaceRule(*change.previous_rules.begin());
     previous.peer_rules = change.previous_rules;

@@ -27,7 +27,8 @@ struct RetentionHistory {
   // Adds the rules of `policy`. If one is new, it records `change` with the previous rules.
   void AddRules(const RetentionPolicy& policy, std::optional<RetentionChange> change);
   void MergeChanges(const std::set<RetentionChange>& other_changes);
-  // Whether `step` of the current lineage was no snapshot, or had expired, before some change.
+  // Whether `step` of the current lineage was no snapshot, or had expired, before some change or
+  // rollback.
   bool WasDiscarded(const RetentionPolicy& policy, const RunHistory& history, Step step) const;
 };
 

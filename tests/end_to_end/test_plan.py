@@ -6,7 +6,7 @@ import tomllib
 
 import pytest
 
-from launched_run import SITES, check_success, create_worker, run_farpipe, write_toml
+from launched_run import FIXED_STAGES, SITES, check_success, create_worker, run_farpipe, write_toml
 
 
 def test_proposal_for_unassigned_machines_launches(run):
@@ -30,7 +30,8 @@ def test_proposal_for_unassigned_machines_launches(run):
 def test_slow_links_get_a_relay_site_and_the_proposal_launches(run):
     machines = [{"name": f"{site}{index}", "site": site}
                 for site, size in zip(SITES, [4, 4, 2]) for index in range(size)]
-    run.configure(machines, {"training.steps": 3, "training.microbatches": 16,
+    # A relay worker rightly becomes the guest of a stage whose replicas are measured as slow.
+    run.configure(machines, {**FIXED_STAGES, "training.steps": 3, "training.microbatches": 16,
                              "model.layers_per_stage": [1, 1, 1, 1]}, mbit_per_second=1)
     proposal_path = run.directory / "proposal.toml"
     result = run_farpipe("plan", run.config_path, "--teraflops=0.001", "--json",

@@ -26,6 +26,18 @@ def test_run_waits_for_a_site_that_cannot_read_a_retained_step(machines, step): 
     machines.export_step(["b1"], step)
 
 
+def test_run_in_one_site_waits_for_a_machine_that_cannot_read_a_snapshot(machines):  # noqa: F811
+    """S531."""
+    machines.configure({"training.steps": 12})
+    machines.faults.set_rules(f"read a1/checkpoints/step{5:09} errno 5")
+    machines.start_workers("a0", "a1")
+    wait_for_disk_error(machines, "a1")
+    machines.wait_for_status("a0", lambda status: "the retained steps" in status["waiting_for"])
+    machines.faults.set_rules()
+    machines.wait_for_exits()
+    machines.export_step(["a1"], 5)
+
+
 def test_status_names_a_disk_that_cannot_read_an_abandoned_pin(run, forked_machines):  # noqa: F811
     for path in list_pinned_paths(run, ["b1", "b1x"]):
         path.unlink()

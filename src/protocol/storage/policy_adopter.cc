@@ -22,8 +22,15 @@ bool IsSavedOnlyForOtherRule(const RetentionPolicy& previous, const RetentionPol
 
 Completion PolicyAdopter::PlanChange(Store& store, Step log_end) {
   RetentionFiles files = store.GetRetentionFiles();
+  std::set<Step> steps = store.ListCheckpointSteps();
   std::optional<PolicyChange> change =
-      files.PlanPolicyChange(context_.own_retention, store.ListCheckpointSteps(), log_end);
+      files.PlanPolicyChange(context_.own_retention, steps, log_end);
+  const std::optional<RetentionPolicy> previous =
+      change ? change->previous : context_.own_retention;
+  const bool is_same_rule = previous && previous->GetRule() == context_.own_retention.GetRule();
+  std::erase_if(steps, [&](Step step) {
+    return is_same_rule || (previous && !previous->IsRetained(step, log_end));
+  });
   const bool is_damaged = change && !change->previous && files.HasPolicy();
   std::string write_error;
   if (change && change->pins.empty()) {
@@ -34,8 +41,11 @@ Completion PolicyAdopter::PlanChange(Store& store, Step log_end) {
       write_error = error.what();  // A full or read-only disk still serves its checkpoints.
     }
   }
-  return [this, change, log_end, is_damaged, write_error] {
+  return [this, change, previous, is_same_rule, steps, log_end, is_damaged, write_error] {
     initial_log_end_ = log_end;
+    if (previous && !is_same_rule) replaced_rule_ = previous->GetRule();
+    earlier_steps_ = steps;
+    UpdateKeptSteps();
     if (!change) return;
     change_ = change;
     is_policy_damaged_ = is_damaged;
@@ -64,14 +74,27 @@ bool PolicyAdopter::HasAllStages() const {
 }
 
 // A step that some stage has deleted has expired according to that stage's log.
-bool PolicyAdopter::IsLastCommitKnown() const {
+bool PolicyAdopter::HasRunPassed(Step step) const {
   if (ledger_.GetCommittedStep() >= context_.retention.final_step) return true;
-  return HasAllStages() && ledger_.GetAgreedStep() > initial_log_end_ && !ledger_.IsFetching();
+  return HasAllStages() && ledger_.GetAgreedStep() > step && !ledger_.IsFetching();
+}
+
+// No log had a step after the newest of a current worker, so by then all have confirmed their pins.
+void PolicyAdopter::ExpireEarlierSteps() {
+  if (earlier_steps_.empty()) return;
+  if (!earlier_steps_expiry_time_ && HasRunPassed(*earlier_steps_.rbegin())) {
+    earlier_steps_expiry_time_ = context_.now + kMessageLifetime;
+  }
+  if (context_.has_safe_end || context_.now >= earlier_steps_expiry_time_.value_or(Time::max())) {
+    earlier_steps_.clear();
+    UpdateKeptSteps();
+  }
 }
 
 void PolicyAdopter::UpdateKeptSteps() {
   std::erase_if(requested_steps_, [&](const auto& entry) { return context_.now > entry.second; });
   context_.planned_pin_steps = undecided_steps_;
+  context_.planned_pin_steps.insert(earlier_steps_.begin(), earlier_steps_.end());
   for (const auto& [step, time] : requested_steps_) context_.planned_pin_steps.insert(step);
 }
 
@@ -173,6 +196,7 @@ bool PolicyAdopter::PinStepsOfPeer(const WorkerName& name, const RetentionRule& 
 
 void PolicyAdopter::ApplyChange(const WorkerRoster& roster) {
   if (!requested_steps_.empty()) UpdateKeptSteps();
+  ExpireEarlierSteps();
   if (!change_) return;
   if (!undecided_steps_.empty()) {
     if (!IsLastCommitKnown()) return;

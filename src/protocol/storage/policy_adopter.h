@@ -14,7 +14,8 @@ namespace farpipe {
 // Carries out a change of the [checkpoint] settings. A worker that was down holds steps that the
 // run has deleted since, so the pins wait until the run's last commit is known. Until then the
 // steps are kept, and a restart plans the change again. If the recorded policy is damaged, the
-// commit does not tell which steps are deleted, so every worker is asked.
+// commit does not tell which steps are deleted, so every worker is asked. A worker with a longer
+// log pins later steps, so this one keeps all of its earlier steps until those pins have arrived.
 class PolicyAdopter {
  public:
   PolicyAdopter(Context& context, Overlay& overlay, Disk& disk, const Ledger& ledger,
@@ -29,6 +30,8 @@ class PolicyAdopter {
   Completion PlanChange(Store& store, Step log_end);
   // `stored_rules` are those of other workers under which the previous process has run.
   void DropPinsOfOtherRules(const std::map<WorkerName, RetentionRule>& stored_rules);
+  // That of the previous process, if it is recorded and differs from this one's.
+  const std::optional<RetentionRule>& replaced_rule() const { return replaced_rule_; }
   void OnRequest(const WorkerName& source, const StoredStagesRequest& request);
   void OnReply(const WorkerName& source, const StoredStagesReply& reply);
   void ApplyChange(const WorkerRoster& roster);
@@ -52,7 +55,10 @@ class PolicyAdopter {
   // for replies. Without the reply of every worker, all pins remain.
   bool DropPinsOfDeletedSteps(const WorkerRoster& roster, PolicyChange& change);
   bool HasAllStages() const;
-  bool IsLastCommitKnown() const;
+  // Whether the workers of all stages have agreed on a step after `step`, or on the final one.
+  bool HasRunPassed(Step step) const;
+  bool IsLastCommitKnown() const { return HasRunPassed(initial_log_end_); }
+  void ExpireEarlierSteps();
   void ConfirmPins(PolicyChange& change);
 
   Context& context_;
@@ -66,6 +72,9 @@ class PolicyAdopter {
   std::set<Step> undecided_steps_;        // Those of `change_`, until ConfirmPins.
   std::map<Step, Time> requested_steps_;  // Of StoredStagesRequest, with their expiry times.
   std::optional<Survey> survey_;
+  std::optional<RetentionRule> replaced_rule_;
+  std::set<Step> earlier_steps_;  // Stored under the previous rule. Another worker may pin them.
+  std::optional<Time> earlier_steps_expiry_time_;
 };
 
 }  // namespace farpipe

@@ -12,11 +12,14 @@ constexpr Duration kPinTimeout = seconds(30);
 
 void PolicyMerger::OnStoreOpened(RetentionHistory history) {
   const Step log_end = ledger_.GetDurableStep();
-  if (history.known_rules.empty()) unobserved_step_ = log_end;
+  const bool is_unobserved = history.known_rules.empty();
+  // The `retention` file has this worker's previous rule, but not those of the others.
+  if (is_unobserved && adopter_.replaced_rule()) history.known_rules = {*adopter_.replaced_rule()};
   context_.retention_history = std::move(history);
   start_progress_ = {context_.run_index, log_end, log_end};
   next_update_time_ = Time::min();
   RecordRules(context_.retention);
+  if (is_unobserved) unobserved_step_ = log_end;
 }
 
 RetentionChange PolicyMerger::CreateChange() const {

@@ -84,6 +84,11 @@ class MixedRetentionTest : public testing::Test {
     return steps;
   }
 
+  Step GetLogEnd(const WorkerName& name) {
+    const StoreReader reader(cluster_->GetMachine(name).disk, kStateDirectory);
+    return reader.ReadLastCommit().value_or(CommitRecord()).step;
+  }
+
   static RuntimeSettings CreateSettings(int snapshot_every) {
     RuntimeSettings settings = kSettings;
     settings.snapshot_every = snapshot_every;
@@ -169,6 +174,29 @@ TEST_F(MixedRetentionTest, ARollingChangeKeepsTheEarlierSnapshotsAndEndsTheirRul
   ExpectMirroredMultiples(10, 40);
   ExpectMirroredMultiples(25, 50);
   EXPECT_TRUE(ListMirroredSteps().contains(60));
+}
+
+// M542. Step 19 is the last commit in the logs of stage 0, so only stage 1 plans its pin.
+TEST_F(MixedRetentionTest, WorkersWithShorterLogsKeepTheStepsThatOthersPin) {
+  RuntimeSettings settings = CreateSettings(100);
+  settings.keep_last = 10;
+  Cluster& cluster = StartCluster({"a", "b", "c", "d"}, settings);
+  std::map<WorkerName, FakeFileSystem::Image> images;
+  ASSERT_TRUE(cluster.RunUntil([&] { return StoresStep("a", 20) && StoresStep("b", 20); }, 600s));
+  for (const char* name : {"a", "b"}) {
+    ASSERT_EQ(GetLogEnd(name), Step(19));
+    images[name] = cluster.GetMachine(name).disk.GetImage();
+  }
+  ASSERT_TRUE(cluster.RunUntil([&] { return GetLogEnd("c") == Step(20); }, 60s));
+  settings.keep_last = 1;
+  for (Machine* machine : cluster.ListMachines()) {
+    cluster.KillWorker(*machine);
+    machine->settings = settings;
+  }
+  for (const auto& [name, image] : images) cluster.ReplaceDisk(cluster.GetMachine(name), image);
+  cluster.StartAllWorkers();
+  ExpectSafeEnd();
+  EXPECT_TRUE(ListMirroredSteps().contains(19));
 }
 
 TEST_F(MixedRetentionTest, PeersPinWhatTheyKeptForAWorkerThatReturnsWithLowerSettings) {
@@ -306,6 +334,41 @@ TEST_F(MixedRetentionTest, AMissingSnapshotThatWasDueAfterAChangeIsReportedAsUnm
   ASSERT_TRUE(cluster.RunUntil([&] { return machine.outcome.has_value(); }, 900s));
   EXPECT_TRUE(machine.outcome.value().is_unmirrored);
   EXPECT_THAT(machine.outcome.value().message, testing::HasSubstr("Step 10, 42 is not mirrored"));
+}
+
+// S529.
+TEST_F(MixedRetentionTest, ASnapshotThatExpiredBeforeARollbackIsNotReportedAsUnmirrored) {
+  RuntimeSettings settings = kLowSettings;
+  settings.snapshot_every = 5;
+  settings.keep_snapshots = 4;
+  Cluster& cluster = StartCluster({"a", "b", "c", "d"}, settings);
+  cluster.RunUntilCommit(Step(41));
+  cluster.CreateFork(0, Step(30), {"training.steps=33"});
+  cluster.AnnounceFork(cluster.GetMachine("a"));
+  cluster.KillWorker(cluster.GetMachine("d"));
+  const Machine& machine = cluster.GetMachine("a");
+  ASSERT_TRUE(cluster.RunUntil([&] { return machine.outcome.has_value(); }, 900s));
+  ASSERT_FALSE(StoresStep("a", 20));
+  EXPECT_FALSE(machine.outcome.value().is_unmirrored) << machine.outcome.value().message;
+}
+
+// S529. The metadata of an earlier release has no rule either.
+TEST_F(MixedRetentionTest, ASnapshotThatWasNotDueUnderTheRecordedPolicyIsNotReportedAsUnmirrored) {
+  Cluster& cluster = StartCluster({}, {});
+  cluster.RunUntilCommit(Step(25));
+  for (Machine* machine : cluster.ListMachines()) {
+    cluster.KillWorker(*machine);
+    for (const char* name : {kMetadataName, kFindingsName}) {
+      machine->disk.RemoveFile(std::filesystem::path(kStateDirectory) / name);
+    }
+    machine->settings = CreateSettings(7);
+  }
+  cluster.StartAllWorkers();
+  cluster.RunUntilCommit(Step(45));
+  cluster.KillWorker(cluster.GetMachine("d"));
+  const Machine& machine = cluster.GetMachine("a");
+  ASSERT_TRUE(cluster.RunUntil([&] { return machine.outcome.has_value(); }, 900s));
+  EXPECT_FALSE(machine.outcome.value().is_unmirrored) << machine.outcome.value().message;
 }
 
 class LateRuleTest : public MixedRetentionTest, public testing::WithParamInterface<bool> {};
