@@ -23,4 +23,9 @@ inline size_t GetMaxAnonymousConnectionCount() {
   return std::clamp<size_t>(limit.rlim_cur / 8, 1, 1024);
 }
 
+// The token files that a process keeps open. See ApplyOpenFileLimit.
+inline size_t GetMaxOpenTokenFileCount() {
+  return std::min<size_t>(GetMaxAnonymousConnectionCount(), 512);
+}
+
 }  // namespace farpipe

@@ -1,6 +1,7 @@
 #include "data/dataset.h"
 
 #include <algorithm>
+#include <functional>
 #include <map>
 #include <numeric>
 #include <set>
@@ -63,28 +64,56 @@ void CheckDisjoint(const std::vector<Shard>& train, const std::vector<Shard>& va
   }
 }
 
-bool HaveEqualTokens(const Shard& left, const Shard& right) {
-  constexpr int64_t kBlockTokens = 4096;
-  if (left.token_count != right.token_count || left.token_count == 0) return false;
-  for (int64_t position = 0; position < left.token_count; position += kBlockTokens) {
-    std::vector<int32_t> left_tokens(std::min(kBlockTokens, left.token_count - position));
-    std::vector<int32_t> right_tokens(left_tokens.size());
-    left.ReadTokens(position, left_tokens);
-    right.ReadTokens(position, right_tokens);
-    if (left_tokens != right_tokens) return false;
+// Files whose first `position` tokens are equal.
+struct EqualPrefixGroup {
+  int64_t position = 0;
+  std::vector<const Shard*> train;
+  std::vector<const Shard*> validation;
+};
+
+// Appends those parts of `group` to `groups` that have one key and files of both kinds.
+template <typename KeyFunction>
+void SplitGroup(const EqualPrefixGroup& group, int64_t position, KeyFunction get_key,
+                std::vector<EqualPrefixGroup>& groups) {
+  std::map<std::decay_t<std::invoke_result_t<KeyFunction, const Shard&>>, EqualPrefixGroup> parts;
+  for (const Shard* shard : group.validation) parts[get_key(*shard)].validation.push_back(shard);
+  for (const Shard* shard : group.train) {
+    if (const auto part = parts.find(get_key(*shard)); part != parts.end()) {
+      part->second.train.push_back(shard);
+    }
   }
-  return true;
+  for (auto& [key, part] : parts) {
+    part.position = position;
+    if (!part.train.empty()) groups.push_back(std::move(part));
+  }
 }
 
+// Reads each file at most once, and only up to its first difference from those of the other kind.
 void CheckValidationIsNoCopy(std::span<const Shard> train, const std::vector<Shard>& validation) {
-  for (const Shard& held_out : validation) {
-    for (const Shard& shard : train) {
-      if (!HaveEqualTokens(shard, held_out)) continue;
+  constexpr int64_t kBlockTokens = 4096;
+  EqualPrefixGroup all_files;
+  for (const Shard& shard : train) all_files.train.push_back(&shard);
+  for (const Shard& shard : validation) {
+    if (shard.token_count > 0) all_files.validation.push_back(&shard);
+  }
+  std::vector<EqualPrefixGroup> groups;
+  SplitGroup(all_files, 0, std::mem_fn(&Shard::token_count), groups);
+  while (!groups.empty()) {
+    const EqualPrefixGroup group = std::move(groups.back());
+    groups.pop_back();
+    const Shard& held_out = *group.validation.front();
+    std::vector<int32_t> tokens(std::min(kBlockTokens, held_out.token_count - group.position));
+    if (tokens.empty()) {
       throw Error(
           "{} of data.validation has the same tokens as {} of data.train; validation must be held "
           "out from training",
-          held_out.file->name(), shard.file->name());
+          held_out.file->name(), group.train.front()->file->name());
     }
+    const auto read_block_digest = [&](const Shard& shard) {
+      shard.ReadTokens(group.position, tokens);
+      return ComputeDigest(AsBytes(std::span(tokens)));
+    };
+    SplitGroup(group, group.position + std::ssize(tokens), read_block_digest, groups);
   }
 }
 

@@ -3,15 +3,18 @@
 #include <algorithm>
 
 #include "base/descriptor_limit.h"
+#include "data/open_file_limit.h"
 #include "data/remote_file.h"
 
 namespace farpipe {
 
 ShardSequence::ShardSequence(const std::vector<std::string>& paths) {
-  RaiseDescriptorLimit();  // Every shard stays open.
+  RaiseDescriptorLimit();
   for (const std::string& path : paths) {
     PrefetchHeaders(paths, shards_.size());
-    offsets_.push_back(offsets_.back() + shards_.emplace_back(OpenShard(path)).token_count);
+    Shard& shard = shards_.emplace_back(OpenShard(path));
+    shard.file = ApplyOpenFileLimit(std::move(shard.file));
+    offsets_.push_back(offsets_.back() + shard.token_count);
   }
 }
 

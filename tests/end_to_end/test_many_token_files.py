@@ -1,11 +1,10 @@
-"""Expected failures for open bugs of the token files' costs. journal/bugs.md lists the bugs."""
+"""The reads and descriptors that many token files cost."""
 
 import os
 import pathlib
 import re
 
 from fork_helpers import train
-from known_bugs import expect_failure
 from launched_run import ENDLESS_RUN, check_success, generate_tokens, write_shard
 from worker_cluster import FixedAddressGroup
 
@@ -35,8 +34,7 @@ def test_reads_at_a_start_are_linear_in_the_token_files(run):
     run.configure([], {**SHARD_SETTINGS, "training.steps": 1})
     small_count, large_count = count_training_reads(50), count_training_reads(200)
     assert small_count > 100
-    with expect_failure("A408"):
-        assert large_count <= 2 * 4 * small_count
+    assert large_count <= 2 * 4 * small_count
 
 
 def test_worker_holds_fewer_descriptors_than_token_files(run):
@@ -44,5 +42,4 @@ def test_worker_holds_fewer_descriptors_than_token_files(run):
     group = FixedAddressGroup(run, {**SHARD_SETTINGS, **ENDLESS_RUN}, "ab")
     group.start_workers({"a": 0, "b": 1})
     group.wait_for_step("a", 1)
-    with expect_failure("A408"):
-        assert len(os.listdir(f"/proc/{group.processes['a'].pid}/fd")) < 600
+    assert len(os.listdir(f"/proc/{group.processes['a'].pid}/fd")) < 600
