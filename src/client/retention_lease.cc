@@ -2,6 +2,8 @@
 
 #include <random>
 
+#include "client/query_retry.h"
+
 namespace farpipe {
 namespace {
 
@@ -46,7 +48,7 @@ void RetentionLease::SetSteps(std::set<Step> steps) {
 SharedBytes RetentionLease::QueryCheckpoints(const WorkerRoute& route,
                                              const CheckpointQuery& query) {
   SetSteps(query.state ? std::set{query.state->step} : std::set<Step>());
-  Acquire(route, /*waits_for_disk=*/false);
+  RetryWhileUnreachable([&] { Acquire(route, /*waits_for_disk=*/false); });
   return client_.QueryCheckpoints(route, query);
 }
 

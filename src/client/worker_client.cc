@@ -1,6 +1,7 @@
 #include "client/worker_client.h"
 
 #include "base/serialize.h"
+#include "client/query_retry.h"
 #include "transport/long_message.h"
 #include "transport/query.h"
 
@@ -65,11 +66,14 @@ void WorkerClient::CheckRoute(const WorkerRoute& route) const {
 
 SharedBytes WorkerClient::QueryCheckpoints(const WorkerRoute& route,
                                            const CheckpointQuery& query) const {
-  if (!query.state) return SharedBytes(SendOnRoute(route, Serialize(Query(query)), kDiskTimeout));
+  const auto send_query = [&](const Query& request) {
+    return RetryWhileUnreachable(
+        [&] { return SendOnRoute(route, Serialize(request), kDiskTimeout); });
+  };
+  if (!query.state) return SharedBytes(send_query(query));
   Bytes state;
   for (DigestBuilder digest; digest.GetDigest() != query.state->digest;) {
-    const Query request = CheckpointQuery{query.state, state.size()};
-    const Bytes block = SendOnRoute(route, Serialize(request), kDiskTimeout);
+    const Bytes block = send_query(CheckpointQuery{query.state, state.size()});
     if (block.empty()) {
       throw Error("its checkpoint of stage {}, step {} is damaged: the state has another digest",
                   query.state->stage, query.state->step);

@@ -5,12 +5,14 @@
 
 #include <algorithm>
 #include <map>
+#include <mutex>
 #include <numeric>
 #include <set>
 #include <utility>
 
 #include "base/log_output.h"
 #include "base/serialize.h"
+#include "client/query_retry.h"
 #include "client/retention_lease.h"
 #include "client/run_locator.h"
 #include "data/tokenizer_record.h"
@@ -40,22 +42,61 @@ std::filesystem::path FindInputOwner(const std::filesystem::path& directory) {
   return FindTrainOutput(owner).value_or(owner);
 }
 
+// The sources that have timed out or were unreachable. They may have intact checkpoints.
+// Thread-safe.
+class SilentSources {
+ public:
+  explicit SilentSources(const std::vector<CheckpointSource>& sources) {
+    for (const CheckpointSource& source : sources) {
+      names_.insert(source.unreachable_sources.begin(), source.unreachable_sources.end());
+    }
+  }
+
+  void RecordFailure(const CheckpointSource& source, const Error& error) {
+    PrintWarning(source, error);
+    const std::lock_guard lock(mutex_);
+    if (dynamic_cast<const QueryTimeoutError*>(&error) != nullptr) names_.insert(source.name);
+  }
+
+  bool Contains(const CheckpointSource& source) const {
+    const std::lock_guard lock(mutex_);
+    return names_.contains(source.name);
+  }
+
+  std::string DescribeMissingStages(const std::vector<size_t>& stages) const {
+    constexpr ptrdiff_t kMaxNameCount = 8;
+    const std::lock_guard lock(mutex_);
+    if (names_.empty()) {
+      return fmt::format("found no intact checkpoint of stage {}", fmt::join(stages, ", "));
+    }
+    const auto end = std::next(names_.begin(), std::min(kMaxNameCount, std::ssize(names_)));
+    return fmt::format("no reachable worker has stage {}, and there is no answer from {}{}",
+                       fmt::join(stages, ", "), fmt::join(names_.begin(), end, ", "),
+                       end != names_.end() ? " and others" : "");
+  }
+
+ private:
+  mutable std::mutex mutex_;
+  std::set<std::string> names_;
+};
+
 // What the sources hold together.
 class Catalog {
  public:
-  // `step` is the one that the user has named, which a rollback may have abandoned. A source that
-  // `has_timed_out` is not asked again, because the wait outlasts the steps that the others list.
+  // `step` is the one that the user has named, which a rollback may have abandoned. A silent source
+  // is not listed again, because the wait outlasts the steps that the others list.
   Catalog(const std::vector<CheckpointSource>& sources, std::optional<Step> step,
-          const std::string& run_selector, ThreadPool& pool, std::vector<uint8_t>& has_timed_out) {
+          const std::string& run_selector, ThreadPool& pool,
+          std::shared_ptr<SilentSources> silent_sources)
+      : silent_sources_(std::move(silent_sources)) {
     std::vector<CheckpointInventory> inventories(sources.size());
     pool.ParallelFor(sources.size(), [&](size_t index) {
-      if (has_timed_out[index] != 0) return;
+      if (silent_sources_->Contains(sources[index])) return;
       try {
         inventories[index] = Deserialize<CheckpointInventory>(sources[index].send_query({}).span(),
                                                               "checkpoint inventory");
       } catch (const Error& error) {
-        if (dynamic_cast<const QueryTimeoutError*>(&error) != nullptr) has_timed_out[index] = 1;
-        PrintWarning(sources[index], error);
+        silent_sources_->RecordFailure(sources[index], error);
       }
     });
     for (size_t index = 0; index < sources.size(); ++index) {
@@ -91,12 +132,15 @@ class Catalog {
     for (const auto& [commit_step, record] : commits_) {
       if (ListMissingStages(record).empty()) complete_steps.push_back(commit_step);
     }
-    const std::string reason =
-        commits_.contains(step) ? fmt::format("found no intact checkpoint of stage {}",
-                                              fmt::join(ListMissingStages(commits_.at(step)), ", "))
-                                : "no checkpoint of it is retained";
+    const std::string reason = commits_.contains(step)
+                                   ? DescribeMissingStages(ListMissingStages(commits_.at(step)))
+                                   : "no checkpoint of it is retained";
     return fmt::format("{}; the steps available to --step are [{}]", reason,
                        fmt::join(complete_steps, ", "));
+  }
+
+  std::string DescribeMissingStages(const std::vector<size_t>& stages) const {
+    return silent_sources_->DescribeMissingStages(stages);
   }
 
   // Returns an empty result if no holder delivers the state.
@@ -108,7 +152,7 @@ class Catalog {
         if (ComputeDigest(bytes.span()) == digest) return bytes;
         throw Error("the state of stage {} has a wrong digest", copies.info.stage);
       } catch (const Error& error) {
-        PrintWarning(*holder, error);
+        silent_sources_->RecordFailure(*holder, error);
       }
     }
     return {};
@@ -140,6 +184,7 @@ class Catalog {
     return stages;
   }
 
+  std::shared_ptr<SilentSources> silent_sources_;
   Step origin_step_;  // Of the selected run.
   std::map<Step, CommitRecord> commits_;
   std::map<Digest, Copies> copies_;
@@ -165,10 +210,8 @@ CommittedStep DeferStates(const std::shared_ptr<const std::vector<CheckpointSour
     SharedBytes state = stage == 0 ? std::exchange(*cached, {}) : SharedBytes();
     if (state.empty()) state = catalog.FetchState(record.state_digests.at(stage));
     if (!state.empty()) return state;
-    throw StateUnavailableError(
-        "cannot load step {}: found no intact checkpoint of stage {}; choose a snapshot with "
-        "--step",
-        record.step, stage);
+    throw StateUnavailableError("cannot load step {}: {}; choose a snapshot with --step",
+                                record.step, catalog.DescribeMissingStages({stage}));
   };
   return step;
 }
@@ -200,17 +243,25 @@ std::vector<CheckpointSource> ListDirectorySources(const std::filesystem::path& 
 std::vector<CheckpointSource> ListWorkerSources(const std::string& target,
                                                 const std::filesystem::path& secret_file) {
   const auto locator = std::make_shared<RunLocator>(target, secret_file);
-  const RunLocator::Routes found =
-      locator->FindRoutes(locator->FindContacts(), /*includes_unreachable=*/false);
+  const std::vector<RunLocator::Contact> contacts = locator->FindContacts();
+  const RunLocator::Routes found = locator->FindRoutes(contacts, /*includes_unreachable=*/false);
   for (const auto& [name, error] : found.errors)
     PrintWarning({"worker " + name}, Error("{}", error));
   const auto lease = std::make_shared<RetentionLease>(locator->client());
   std::vector<CheckpointSource> sources;
   for (const auto& entry : found.routes) {
     const WorkerRoute& route = entry.second;
-    sources.push_back({"worker " + route.name,
-                       std::bind_front(&RetentionLease::QueryCheckpoints, lease, route),
-                       [locator, route] { return locator->client().FetchInputs(route); }});
+    sources.push_back(
+        {"worker " + route.name, std::bind_front(&RetentionLease::QueryCheckpoints, lease, route),
+         [locator, route] {
+           return RetryWhileUnreachable([&] { return locator->client().FetchInputs(route); });
+         }});
+  }
+  for (const RunLocator::Contact& contact : contacts) {
+    for (const WorkerStatus& worker : contact.status.run.workers) {
+      if (found.routes.contains(worker.name)) continue;
+      sources.front().unreachable_sources.insert("worker " + worker.name);
+    }
   }
   return sources;
 }
@@ -223,12 +274,12 @@ CommittedStep LoadCommittedStep(const std::vector<CheckpointSource>& given_sourc
   // All stages are requested at once, so that a slow download does not outlast their retention.
   ThreadPool pool(kMaxConcurrentQueries);
   std::set<Digest> failed_states;
-  std::vector<uint8_t> has_timed_out(sources.size());
+  const auto silent_sources = std::make_shared<SilentSources>(sources);
   std::optional<Step> required_step = step;
   std::optional<Step> previous_newest_step;
   Step failed_step;
   for (int attempt = 0; attempt < kMaxAttemptCount; ++attempt) {
-    Catalog catalog(sources, step, run_selector, pool, has_timed_out);
+    Catalog catalog(sources, step, run_selector, pool, silent_sources);
     for (const Digest digest : failed_states) catalog.RemoveState(digest);
     const Step newest_step = catalog.GetNewestStep();
     if (!required_step) required_step = newest_step;

@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -18,6 +19,7 @@ struct CheckpointSource {
   std::function<SharedBytes(const CheckpointQuery&)> send_query;
   // Has the result of ReadInputRecord. Thread-safe.
   std::function<InputRecord()> read_inputs;
+  std::set<std::string> unreachable_sources;  // The names of further ones, for messages.
 };
 
 // Every stage's state after one committed step, verified against the commit record.

@@ -87,6 +87,7 @@ Task<> RunClient(ConnectionPtr connection, const TlsContext& context, const Clie
     header = co_await connection->ReadMessage<ReplyHeader>("query reply");
     set_timeout(query.timeout);
   }
+  if (header.error.starts_with(kNoRouteReason)) throw NoRouteError("{}", header.error);
   if (!header.error.empty()) throw QueryFailedError("{}", header.error);
   while (body.size() < header.body_bytes) {
     set_timeout(query.timeout);
@@ -129,6 +130,8 @@ Bytes SendQuery(const std::string& address, const TlsContext& context, Bytes req
     io_context.run();
   } catch (const MismatchError& error) {
     throw MismatchError("worker at {}: {}", address, error.what());
+  } catch (const NoRouteError& error) {
+    throw NoRouteError("worker at {}: {}", address, error.what());
   } catch (const QueryFailedError& error) {
     throw QueryFailedError("worker at {}: {}", address, error.what());
   } catch (const Error& error) {

@@ -41,6 +41,14 @@ class QueryFailedError : public Error {
   using Error::Error;
 };
 
+// Begins the error of a relay that cannot reach the worker now. The worker's name follows.
+inline constexpr std::string_view kNoRouteReason = "it has no route to worker";
+
+class NoRouteError : public QueryFailedError {
+ public:
+  using QueryFailedError::QueryFailedError;
+};
+
 // Blocks until the reply is complete. Throws Error, naming `address`, if the worker is unreachable,
 // has another secret, reports an error, or makes no progress for `timeout`. Only a stable query
 // works between protocol versions. `first_report_timeout` replaces `timeout` from the worker's

@@ -18,7 +18,7 @@ void QueryRelay::ForwardRequest(const WorkerName& destination, Bytes request, Du
   const uint64_t id = GenerateId();
   outgoing_queries_[id] = {destination, std::move(request), timeout, respond};
   if (!SendToDestination(id, Kind::kRequestBlock)) {
-    return FinishQuery(id, {fmt::format("it has no route to worker {}", destination), {}});
+    return FinishQuery(id, {fmt::format("{} {}", kNoRouteReason, destination), {}});
   }
   SpawnTask(io_context_.get_executor(), PollDestination(id));
 }
