@@ -6,6 +6,7 @@
 #include "client/disk_status.h"
 #include "monitor/commit_history.h"
 #include "monitor/prometheus.h"
+#include "monitor/rate_limited_value.h"
 #include "store/run_directory.h"
 #include "store/state_directories.h"
 
@@ -34,6 +35,27 @@ constexpr const char* kMeterScript =
     ;
 // Browsers throttle the timers of a hidden page, but not those of its web worker.
 constexpr const char* kTimerScript = "setInterval(postMessage, 1000, null);";
+
+// Formats one status at most once in each format, however many requests share it.
+class FormattedStatus {
+ public:
+  explicit FormattedStatus(StatusDocument document) : document_(std::move(document)) {}
+
+  const StatusDocument& document() const { return document_; }
+  const std::string& GetJson() {
+    if (json_.empty()) json_ = FormatStatusJson(document_);
+    return json_;
+  }
+  const std::string& GetMetrics() {
+    if (metrics_.empty()) metrics_ = FormatPrometheusMetrics(document_);
+    return metrics_;
+  }
+
+ private:
+  StatusDocument document_;
+  std::string json_;
+  std::string metrics_;
+};
 
 nlohmann::json DescribeLinks(const ClusterConfig& cluster) {
   nlohmann::json links = nlohmann::json::array();
@@ -73,9 +95,15 @@ Monitor::Monitor(const std::string& address) {
 void Monitor::Start(RunLocator locator, const std::filesystem::path& directory,
                     const Config& config, const WorkerName& own_name) {
   if (!server_) return;
-  const auto get_status = [this, directory,
-                           locator = std::make_shared<RunLocator>(std::move(locator))] {
-    return GetStatus(*locator, directory);
+  const auto live_status = std::make_shared<RateLimitedValue<std::shared_ptr<FormattedStatus>>>(
+      [locator = std::make_shared<RunLocator>(std::move(locator))] {
+        StatusDocument status = locator->GetStatus();
+        if (status.at("phase") == "not_running") throw Error("no worker answers");
+        return std::make_shared<FormattedStatus>(std::move(status));
+      });
+  const auto get_status = [this, directory, live_status] {
+    std::optional<StatusDocument> status = ReadEndStatus(directory);
+    return status ? std::make_shared<FormattedStatus>(*std::move(status)) : live_status->GetValue();
   };
   const auto read_history = [history = std::make_shared<CommitHistory>(directory / kCommitsName),
                              tokens_per_step = config.definition.GetTokensPerStep(), directory,
@@ -85,18 +113,21 @@ void Monitor::Start(RunLocator locator, const std::filesystem::path& directory,
     if (line.empty()) line.push_back({.tokens_per_step = tokens_per_step});
     nlohmann::json json = history->ReadCurves(kMaxCurvePoints, line);
     json["links"] = DescribeLinks(cluster);
-    return json;
+    return json.dump();
   };
+  const auto history = std::make_shared<RateLimitedValue<std::string>>(read_history);
   const auto format_page_data = [=, this](const std::string& page_id) {
     RecordPageRequest(page_id, /*has_seen_end=*/false);
-    const StatusDocument status = get_status();
-    std::string text = fmt::format(R"({{"status":{},"history":{}}})", FormatStatusJson(status),
-                                   read_history().dump());
-    RecordPageRequest(page_id, status.contains("has_ended"));
+    const std::shared_ptr<FormattedStatus> status = get_status();
+    const bool has_ended = status->document().contains("has_ended");
+    // A page keeps the curves that it gets with the end.
+    std::string text = fmt::format(R"({{"status":{},"history":{}}})", status->GetJson(),
+                                   has_ended ? read_history() : history->GetValue());
+    RecordPageRequest(page_id, has_ended);
     return text;
   };
   const auto check_readiness = [=](auto&&) {
-    CheckReadiness(get_status(), own_name);
+    CheckReadiness(get_status()->document(), own_name);
     return "ready\n";
   };
   const auto serve_text = [](const char* text) { return [text](auto&&) { return text; }; };
@@ -108,14 +139,12 @@ void Monitor::Start(RunLocator locator, const std::filesystem::path& directory,
       {"/charts.js", {kScriptType, serve_text(kChartScript)}},
       {"/meters.js", {kScriptType, serve_text(kMeterScript)}},
       {"/timer.js", {kScriptType, serve_text(kTimerScript)}},
-      {"/status.json",
-       {"application/json", [=](auto&&) { return FormatStatusJson(get_status()); }}},
-      {"/history.json", {"application/json", [=](auto&&) { return read_history().dump(); }}},
+      {"/status.json", {"application/json", [=](auto&&) { return get_status()->GetJson(); }}},
+      {"/history.json", {"application/json", [=](auto&&) { return history->GetValue(); }}},
       {"/page.json", {"application/json", format_page_data}},
       {"/readyz", {"text/plain; charset=utf-8", check_readiness}},
       {"/metrics",
-       {"text/plain; version=0.0.4",
-        [=](auto&&) { return FormatPrometheusMetrics(get_status()); }}},
+       {"text/plain; version=0.0.4", [=](auto&&) { return get_status()->GetMetrics(); }}},
   });
 }
 
@@ -131,14 +160,9 @@ void Monitor::RecordPageRequest(const std::string& page_id, bool has_seen_end) {
   }
 }
 
-StatusDocument Monitor::GetStatus(RunLocator& locator, const std::filesystem::path& directory) {
+std::optional<StatusDocument> Monitor::ReadEndStatus(const std::filesystem::path& directory) {
   std::unique_lock lock(mutex_);
-  if (end_phase_.empty()) {
-    lock.unlock();
-    StatusDocument status = locator.GetStatus();
-    if (status.at("phase") == "not_running") throw Error("no worker answers");
-    return status;
-  }
+  if (end_phase_.empty()) return std::nullopt;
   lock.unlock();  // The end is set only once.
   StatusReport report = ReadStatusFromDisk(directory);
   report.run.phase = end_phase_;

@@ -6,6 +6,7 @@
 #include <map>
 #include <memory>
 #include <mutex>
+#include <optional>
 #include <string>
 
 #include "client/run_locator.h"
@@ -37,7 +38,8 @@ class Monitor {
  private:
   using Clock = std::chrono::steady_clock;
 
-  StatusDocument GetStatus(RunLocator& locator, const std::filesystem::path& directory);
+  // Returns nothing before AnnounceEnd.
+  std::optional<StatusDocument> ReadEndStatus(const std::filesystem::path& directory);
   void RecordPageRequest(const std::string& page_id, bool has_seen_end);
 
   std::string url_;

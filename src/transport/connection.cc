@@ -141,10 +141,11 @@ Task<> Connection::Authenticate(const TlsContext& context, Role role) {
     if (result == 1) break;
     co_await WaitForSocket(tcp::socket::wait_read);
   }
-  if (SSL_session_reused(ssl_.get()) != 1)
-    throw SecretMismatchError("the peer did not use the secret");
+  if (!HasVerifiedSecret()) throw SecretMismatchError("the peer did not use the secret");
   SSL_set_default_read_buffer_len(ssl_.get(), kReadBufferBytes);
 }
+
+bool Connection::HasVerifiedSecret() const { return ssl_ && SSL_session_reused(ssl_.get()) == 1; }
 
 void Connection::MoveToExecutor(const asio::any_io_executor& executor) {
   CheckOpen();

@@ -54,6 +54,9 @@ class Connection : public std::enable_shared_from_this<Connection> {
   Task<> ConnectSocketLike(const Connection& other);
   // Throws SecretMismatchError if the secrets differ. `context` must outlive the handshake.
   Task<> Authenticate(const TlsContext& context, Role role);
+  // At a server this is true from the client's first message on, a round trip before Authenticate
+  // returns. That message may be a replay, so it authenticates nothing.
+  bool HasVerifiedSecret() const;
 
   asio::any_io_executor GetExecutor() { return socket_.get_executor(); }
   // Requires that no operation and no timeout is pending. Throws Error.

@@ -87,7 +87,8 @@ struct Hello {
   RunIdentity run;
   std::string waiting_for;  // If not empty, the worker accepts no session yet.
   JoinState join_state;
-  FARPIPE_FIELDS(name, incarnation, uptime_us, run, waiting_for, join_state)
+  int64_t peer_timeout_us = 0;  // The sender's, which the receiver's heartbeats must meet.
+  FARPIPE_FIELDS(name, incarnation, uptime_us, run, waiting_for, join_state, peer_timeout_us)
 };
 
 // The last message of each end. The worker with the smaller name sends its verdict second, so it

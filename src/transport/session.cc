@@ -21,8 +21,9 @@ constexpr int kMinTimeoutRoundTrips = 12;
 }  // namespace
 
 Session::Session(const asio::any_io_executor& executor, ConnectionPtr control, ConnectionPtr bulk,
-                 Duration peer_timeout)
-    : control_{std::make_shared<FrameChannel>(executor, std::move(control)), peer_timeout},
+                 Duration peer_timeout, Duration remote_timeout)
+    : shortest_timeout_(std::min(peer_timeout, remote_timeout)),
+      control_{std::make_shared<FrameChannel>(executor, std::move(control)), peer_timeout},
       bulk_{std::make_shared<FrameChannel>(executor, std::move(bulk)),
             peer_timeout * kSingleConnectionTimeoutFactor} {}
 
@@ -42,9 +43,11 @@ void Session::Start(Callbacks callbacks) {
   for (Channel* channel : {&control_, &bulk_}) {
     const Duration retransmission_time =
         kRetransmissionRoundTrips * channel->frames->connection().GetMinRoundTripTime();
+    const Duration timeout =
+        shortest_timeout_ * (channel == &bulk_ ? kSingleConnectionTimeoutFactor : 1);
     channel->heartbeat_interval =
-        std::max(channel->timeout / kMaxHeartbeatsPerTimeout,
-                 channel->timeout / kMinHeartbeatsPerTimeout - retransmission_time);
+        std::max(timeout / kMaxHeartbeatsPerTimeout,
+                 timeout / kMinHeartbeatsPerTimeout - retransmission_time);
     channel->frames->Start(channel_callbacks);
   }
 }
@@ -75,7 +78,7 @@ void Session::CheckLiveness(Duration elapsed) {
   }
   if (!IsOpen()) return;
   // A few lost retransmissions in a row silence a connection for longer than the timeout.
-  if (bulk_.time_since_output >= control_.timeout / kMaxHeartbeatsPerTimeout &&
+  if (bulk_.time_since_output >= shortest_timeout_ / kMaxHeartbeatsPerTimeout &&
       bulk_.frames->IsFirstQueueEmpty() && control_.frames->connection().IsRetransmitting()) {
     EnqueueFrame(bulk_, 0, Frame());
   }

@@ -24,9 +24,10 @@ class Session : public std::enable_shared_from_this<Session> {
     std::function<void()> on_close;
   };
 
-  // `executor` is the event loop's. `bulk` may have another.
+  // `executor` is the event loop's. `bulk` may have another. `remote_timeout` is the peer's own
+  // `peer_timeout`.
   Session(const asio::any_io_executor& executor, ConnectionPtr control, ConnectionPtr bulk,
-          Duration peer_timeout);
+          Duration peer_timeout, Duration remote_timeout);
 
   void Start(Callbacks callbacks);
   // `frame.header` must not be empty: an empty frame is a heartbeat.
@@ -39,6 +40,8 @@ class Session : public std::enable_shared_from_this<Session> {
   void CheckLiveness(Duration elapsed);
   // How long the peer may be silent.
   Duration GetTimeout() const;
+  // The shorter of both ends' timeouts. It sets the intervals of heartbeats and of CheckLiveness.
+  Duration shortest_timeout() const { return shortest_timeout_; }
   // Sends the queued control frames and then end of file, to which the peer responds by closing.
   void Finish();
   void Close(const std::string& reason);
@@ -59,6 +62,7 @@ class Session : public std::enable_shared_from_this<Session> {
 
   void EnqueueFrame(Channel& channel, size_t queue_index, Frame frame);
 
+  const Duration shortest_timeout_;
   Channel control_;
   Channel bulk_;
   Callbacks callbacks_;

@@ -23,6 +23,7 @@ Transport::Transport(asio::io_context& io_context, TransportOptions options,
       acceptor_(OpenListener(executor_, ParseAddress(options_.listen_address),
                              options_.socket_buffer_bytes)),
       listen_port_(acceptor_.local_endpoint().port()),
+      liveness_timer_(executor_),
       state_changed_(executor_) {
   network_threads_.StartThreads(options_.network_thread_count, executor_);
   SpawnTask(executor_, AcceptConnections());
@@ -72,10 +73,16 @@ void Transport::Finish() {
 }
 
 Task<> Transport::CheckLivenessPeriodically() {
-  const Duration interval = options_.peer_timeout / kLivenessChecksPerTimeout;
   while (true) {
+    shortest_timeout_ = options_.peer_timeout;
+    for (const auto& [name, peer] : peers_) {
+      shortest_timeout_ = std::min(shortest_timeout_, peer.session->shortest_timeout());
+    }
+    const Duration interval = shortest_timeout_ / kLivenessChecksPerTimeout;
     const Clock::time_point sleep_start = Clock::now();
-    co_await SleepFor(interval);
+    asio::error_code cancelled;
+    liveness_timer_.expires_after(interval);
+    co_await liveness_timer_.async_wait(asio::redirect_error(asio::use_awaitable, cancelled));
     // A late timer means that this process was paused or starved. That is not the peers' silence:
     // their bytes may be waiting in the sockets.
     const Duration elapsed =
@@ -120,6 +127,7 @@ void Transport::OpenSession(const WorkerName& name, Peer peer) {
       .on_close = [this,
                    name] { asio::post(executor_, [this, name] { ReportClosedSession(name); }); },
   });
+  if (session->shortest_timeout() < shortest_timeout_) liveness_timer_.cancel();
   listener_.OnSessionOpened(name);
 }
 

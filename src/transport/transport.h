@@ -10,6 +10,7 @@
 
 #include "transport/hello_exchange.h"
 #include "transport/network_threads.h"
+#include "transport/pending_handshakes.h"
 #include "transport/query.h"
 #include "transport/session.h"
 
@@ -60,7 +61,8 @@ class TransportListener {
   virtual void OnConnectFailed(const std::string& address, ConnectFailure failure,
                                const std::string& reason) = 0;
   // An incoming connection had another secret, run or protocol version.
-  virtual void OnClientRefused(const std::string& host, const std::string& reason) = 0;
+  virtual void OnClientRefused(const std::string& host, const std::string& reason,
+                               bool is_authenticated) = 0;
   // Returns this worker's part of its next Hello.
   virtual JoinState GetJoinState() { return {}; }
   // Whether the answer to a client's `hello`, which lacks its definition and history, may wait. It
@@ -175,11 +177,12 @@ class Transport {
   std::map<std::string, WorkerName> names_by_address_;
   std::map<std::string, Clock::time_point> own_address_expiry_times_;
   std::set<std::string> dialling_addresses_;
-  std::map<uint64_t, ConnectionPtr> unpaired_bulk_connections_;    // By session ID.
-  std::map<uint64_t, ConnectionPtr> unauthenticated_connections_;  // By order of arrival.
-  uint64_t accepted_count_ = 0;
+  std::map<uint64_t, ConnectionPtr> unpaired_bulk_connections_;  // By session ID.
+  PendingHandshakes pending_handshakes_;
   bool limits_segment_size_ = false;  // A path may have dropped large packets.
   Duration running_time_{};           // Excludes the time in which this process was paused.
+  Duration shortest_timeout_{};       // Of the sessions when `liveness_timer_` was set.
+  asio::steady_timer liveness_timer_;
   TaskCondition state_changed_;
 };
 

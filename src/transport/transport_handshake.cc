@@ -58,17 +58,11 @@ Task<> Transport::ServeConnection(tcp::socket socket) {
   const std::string client_host = socket.remote_endpoint(ignored).address().to_string();
   const auto connection = std::make_shared<Connection>(std::move(socket));
   connection->SetTimeout(GetHandshakeTimeout());
-  // The oldest is closed, so clients without the secret cannot lock others out.
-  if (unauthenticated_connections_.size() >= GetMaxAnonymousConnectionCount()) {
-    unauthenticated_connections_.extract(unauthenticated_connections_.begin())
-        .mapped()
-        ->Close("too many unauthenticated connections");
-  }
-  const uint64_t arrival_index = accepted_count_++;
-  unauthenticated_connections_.emplace(arrival_index, connection);
+  const uint64_t handshake_id =
+      pending_handshakes_.AddConnection(connection, client_host, GetMaxAnonymousConnectionCount());
   try {
     co_await connection->Authenticate(tls_context_, Connection::Role::kServer);
-    unauthenticated_connections_.erase(arrival_index);
+    pending_handshakes_.RemoveConnection(handshake_id);
     const auto greeting = co_await connection->ReadMessage<Greeting>("greeting");
     if (greeting.purpose == Greeting::Purpose::kBulk) {
       AddBulkConnection(greeting.session_id, connection);
@@ -86,12 +80,14 @@ Task<> Transport::ServeConnection(tcp::socket socket) {
       const QueryHandler handler = std::bind_front(&TransportListener::OnQuery, &listener_);
       co_await ServeQuery(connection, greeting.protocol_version, handler);
     }
+  } catch (const SecretMismatchError& error) {
+    listener_.OnClientRefused(client_host, error.what(), /*is_authenticated=*/false);
   } catch (const MismatchError& error) {
-    listener_.OnClientRefused(client_host, error.what());
+    listener_.OnClientRefused(client_host, error.what(), /*is_authenticated=*/true);
   } catch (const Error&) {
     // The client learns of the failure, and reports it.
   }
-  unauthenticated_connections_.erase(arrival_index);
+  pending_handshakes_.RemoveConnection(handshake_id);
 }
 
 Task<> Transport::ServeWorker(ConnectionPtr control, uint64_t session_id) {
@@ -254,7 +250,8 @@ Hello Transport::CreateHello() const {
                   .data_digest = run.data_digest,
                   .replay = run.replay},
           .waiting_for = waiting_for_,
-          .join_state = listener_.GetJoinState()};
+          .join_state = listener_.GetJoinState(),
+          .peer_timeout_us = options_.peer_timeout.count()};
 }
 
 void Transport::AddBulkConnection(uint64_t session_id, ConnectionPtr connection) {
@@ -305,7 +302,8 @@ Task<> Transport::NegotiateSession(ConnectionPtr control, uint64_t session_id, c
   if (verdict == HandshakeVerdict::kAccepted) {
     control->ClearTimeout();
     if (options_.network_thread_count > 0) bulk->MoveToExecutor(network_threads_.CreateStrand());
-    peer.session = std::make_shared<Session>(executor_, control, bulk, options_.peer_timeout);
+    peer.session = std::make_shared<Session>(executor_, control, bulk, options_.peer_timeout,
+                                             Duration(hello.peer_timeout_us));
     OpenSession(hello.name, std::move(peer));
   }
 }

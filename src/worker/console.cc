@@ -11,12 +11,13 @@ void Console::PrintLine(const std::string& text) {
       [line = EscapeControlCharacters(text) + "\n"] { std::fputs(line.c_str(), stderr); });
 }
 
-void Console::PrintWarning(const std::string& text) {
+void Console::PrintWarning(const std::string& text, WarningKind kind) {
   constexpr size_t kMaxWarningsPerMinute = 200;
   const auto now = std::chrono::steady_clock::now();
-  std::erase_if(warning_expiry_times_, [now](const auto& entry) { return entry.second <= now; });
-  if (warning_expiry_times_.size() < kMaxWarningsPerMinute &&
-      warning_expiry_times_.emplace(text, now + std::chrono::minutes(1)).second) {
+  auto& expiry_times = warning_expiry_times_[kind];
+  std::erase_if(expiry_times, [now](const auto& entry) { return entry.second <= now; });
+  if (expiry_times.size() < kMaxWarningsPerMinute &&
+      expiry_times.emplace(text, now + std::chrono::minutes(1)).second) {
     PrintLine("farpipe: warning: " + text);
   }
 }

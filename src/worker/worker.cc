@@ -45,7 +45,8 @@ class Worker final : private TransportListener {
   void OnWritable() override { GetNodeForInput(); }
   void OnConnectFailed(const std::string& address, ConnectFailure failure,
                        const std::string& reason) override;
-  void OnClientRefused(const std::string& host, const std::string& reason) override;
+  void OnClientRefused(const std::string& host, const std::string& reason,
+                       bool is_authenticated) override;
   JoinState GetJoinState() override;
   bool MayDelayHello(const Hello& hello) override { return joiner_.MayDelayHello(hello); }
   std::string OnHello(const Hello& hello, bool is_dialled) override;
@@ -186,14 +187,18 @@ void Worker::OnConnectFailed(const std::string& address, ConnectFailure failure,
                              const std::string& reason) {
   if (exit_.HasBegun()) return;
   if (failure != ConnectFailure::kSelf) {
-    console_.PrintWarning(fmt::format("cannot connect to {}: {}; retrying", address, reason));
+    console_.PrintWarning(fmt::format("cannot connect to {}: {}; retrying", address, reason),
+                          Console::WarningKind::kFailedDial);
     if (Node* node = GetNodeForInput()) node->OnConnectFailed(address, reason);
   }
   if (!runner_) joiner_.OnConnectFailed(address, failure, reason);
 }
 
-void Worker::OnClientRefused(const std::string& host, const std::string& reason) {
-  console_.PrintWarning(fmt::format("refused a connection from {}: {}", host, reason));
+void Worker::OnClientRefused(const std::string& host, const std::string& reason,
+                             bool is_authenticated) {
+  using enum Console::WarningKind;
+  console_.PrintWarning(fmt::format("refused a connection from {}: {}", host, reason),
+                        is_authenticated ? kGeneral : kAnonymousClient);
 }
 
 JoinState Worker::GetJoinState() {

@@ -49,7 +49,8 @@ class TestPeer : public TransportListener {
     failures.push_back(failure);
     last_reason = reason;
   }
-  void OnClientRefused(const std::string& /*host*/, const std::string& reason) override {
+  void OnClientRefused(const std::string& /*host*/, const std::string& reason,
+                       bool /*is_authenticated*/) override {
     refusals.push_back(reason);
   }
   JoinState GetJoinState() override { return join_state; }
