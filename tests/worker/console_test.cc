@@ -1,5 +1,6 @@
 #include "worker/console.h"
 
+#include <fmt/format.h>
 #include <gmock/gmock.h>
 
 namespace farpipe {
@@ -13,8 +14,8 @@ TEST(ConsoleTest, RefusedClientsAndFailedDialsHideNoOtherWarning) {
     console.Flush(std::chrono::steady_clock::now() + std::chrono::hours(1));
   };
   for (int index = 0; index < 300; ++index) {
-    console.PrintWarning("client " + std::to_string(index), kAnonymousClient);
-    console.PrintWarning("dial " + std::to_string(index), kFailedDial);
+    console.PrintWarning(fmt::format("client {}", index), kAnonymousClient);
+    console.PrintWarning(fmt::format("dial {}", index), kFailedDial);
     flush();
   }
   console.PrintWarning("the disk is full");
