@@ -47,15 +47,20 @@ struct SubspaceGap {
 constexpr double kSubspaceNoisePercent = 1.3 / kMeasuredBoundaryCount;
 constexpr std::array kSubspaceGaps = {SubspaceGap{8, 0}, SubspaceGap{32, 1}, SubspaceGap{64, 2}};
 
+// A resumed run or a fork has only the digest, and a new run gets that after its defaults.
+bool HasTrainedWeights(const RunDefinition& definition) {
+  return definition.starting_point.is_trained || !definition.origin.initial_weights_digest.empty();
+}
+
 // Compression delays the steep phase, which AdamW has only just left in so short a run.
 bool IsShortAdamWRun(const RunDefinition& definition) {
   return definition.optimizer.name == "adamw" && definition.training.steps < 800 &&
-         !definition.starting_point.is_trained;
+         !HasTrainedWeights(definition);
 }
 
 // Returns a standard model's gap with the bits per value that `fenmark` has at 8x.
 double GetStandardGapPercent(const RunDefinition& definition) {
-  if (definition.starting_point.is_trained) return 1.35;  // journal/trained-weights.md
+  if (HasTrainedWeights(definition)) return 1.35;  // journal/trained-weights.md
   if (IsShortAdamWRun(definition)) return 5.1;
   return definition.model.hidden_size >= 256 ? 1.9 : 2.6;
 }
@@ -183,6 +188,12 @@ bool IsLargeRun(const RunDefinition& definition) {
          definition.GetTokensPerStep() >= kMinSampledTokensPerStep;
 }
 
+// The correction of Muon's Nesterov term depends on the momentum, and was tuned for the default.
+bool IsPartialDelayMeasured(const RunDefinition& definition) {
+  return SuitsPartialDelay(definition) && !HasTrainedWeights(definition) &&
+         definition.optimizer.momentum == OptimizerSettings().momentum;
+}
+
 }  // namespace
 
 bool IsSampledBackwardMeasured(const RunDefinition& definition) {
@@ -211,7 +222,7 @@ void SetDefaultProductBits(RunDefinition& definition) {
   definition.training.product_bits = is_measured ? 7 : 8;
 }
 
-bool IsPartialDelayMeasured(const RunDefinition& definition) {
+bool SuitsPartialDelay(const RunDefinition& definition) {
   return definition.optimizer.name == "muon" &&
          definition.optimizer.learning_rate <= kMaxDelayedLearningRate &&
          definition.training.delayed_microbatches <=
@@ -230,8 +241,8 @@ void SetDefaultDelayedMicrobatches(RunDefinition& definition) {
   TrainingSettings& training = definition.training;
   const int stage_count = definition.GetStageCount();
   if (training.backward != "sampled" || !IsSubspaceModel(definition) ||
-      definition.starting_point.is_trained || definition.model.hidden_size > kMaxFittedWidth ||
-      stage_count < kMinStageCount || training.microbatches < kMinMicrobatchCount ||
+      definition.model.hidden_size > kMaxFittedWidth || stage_count < kMinStageCount ||
+      training.microbatches < kMinMicrobatchCount ||
       training.microbatches > kMaxMicrobatchesPerStage * stage_count) {
     return;
   }
@@ -270,11 +281,10 @@ std::string DescribeLossRisk(const RunDefinition& definition) {
   if (definition.HasPartialDelay() && !IsPartialDelayMeasured(definition)) {
     return fmt::format(
         "Notice: the runs in docs/benchmarks.md cover training.delayed_microbatches only with "
-        "Muon, "
-        "optimizer.learning_rate up to {:g} and at most half of training.microbatches. The "
-        "validation loss may end more than {:g}% above that of synchronous, "
-        "uncompressed training.",
-        kMaxDelayedLearningRate, kLimitPercent);
+        "Muon from random weights, optimizer.momentum = {:g}, optimizer.learning_rate up to {:g} "
+        "and at most half of training.microbatches. The validation loss may end more than {:g}% "
+        "above that of synchronous, uncompressed training.",
+        OptimizerSettings().momentum, kMaxDelayedLearningRate, kLimitPercent);
   }
   const std::optional<double> percent = EstimateLossGapPercent(definition);
   if (!percent) {

@@ -17,8 +17,8 @@ void SetDefaultBackward(RunDefinition& definition);
 // Sets training.product_bits, which follows training.backward.
 void SetDefaultProductBits(RunDefinition& definition);
 
-// Whether those runs cover training.delayed_microbatches with this optimizer and step size.
-bool IsPartialDelayMeasured(const RunDefinition& definition);
+// Whether the optimizer, its learning rate and the step size allow training.delayed_microbatches.
+bool SuitsPartialDelay(const RunDefinition& definition);
 
 // Delays half of the microbatches where that has been measured and can shorten a step. Follows
 // SetDefaultBackward.

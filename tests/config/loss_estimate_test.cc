@@ -114,6 +114,31 @@ TEST(LossEstimateTest, IncludesDelayedMicrobatchesWhereTheyWereMeasured) {
   }
 }
 
+TEST(LossEstimateTest, DoesNotCoverADelayWithTrainedWeightsOrAnotherMomentum) {
+  RunDefinition definition =
+      ParseConfig("model.layers_per_stage = [1, 1, 1, 1]", ".",
+                  {"compression.ratio=1", "training.delayed_microbatches=32"})
+          .definition;
+  EXPECT_EQ(DescribeLossRisk(definition), "");
+  definition.starting_point.is_trained = true;
+  EXPECT_FALSE(EstimateLossGapPercent(definition));
+  EXPECT_THAT(DescribeLossRisk(definition), testing::HasSubstr("from random weights"));
+  EXPECT_THAT(DescribeRisk({"training.delayed_microbatches=32", "optimizer.momentum=0.99"}),
+              testing::HasSubstr("optimizer.momentum = 0.95"));
+}
+
+TEST(LossEstimateTest, IsTheSameAfterARunFromTrainedWeightsHasResumed) {
+  RunDefinition definition = ParseConfig("model.layers_per_stage = [1, 1, 1, 1, 1, 1, 1, 1]", ".",
+                                         {"optimizer.name=adamw"})
+                                 .definition;
+  definition.starting_point.is_trained = true;
+  definition.origin.initial_weights_digest = Digest().ToHex();
+  ASSERT_EQ(DescribeLossRisk(definition), "");
+  const RunDefinition stored = ParseDefinition(ListDefinition(definition));
+  EXPECT_EQ(EstimateLossGapPercent(stored), EstimateLossGapPercent(definition));
+  EXPECT_EQ(DescribeLossRisk(stored), "");
+}
+
 std::string GetBackward(const std::vector<std::string>& overrides) {
   return ParseConfig("model.layers_per_stage = [1, 1, 1, 1, 1, 1, 1, 1]", ".", overrides)
       .definition.training.backward;
@@ -183,7 +208,7 @@ TEST(DefaultDelayTest, IsHalfOfAStepWhereItWasMeasuredAndCanPay) {
         "training.update_delay=0", "training.update_delay=1", "training.delayed_microbatches=0",
         "model.hidden_size=1024", "model.layers_per_stage=[2,2,2,2]",
         "model.layers_per_stage=[1,1,1,1,1,1,1,1,1,1]", "compression.ratio=1",
-        "compression.ratio=32", "compression.standard_model=true"}) {
+        "compression.ratio=32", "compression.standard_model=true", "optimizer.momentum=0.99"}) {
     EXPECT_EQ(GetDelayedCount({setting}), 0) << setting;
   }
 }
