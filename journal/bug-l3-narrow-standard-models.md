@@ -21,3 +21,4 @@ Byte tokens of Python's standard library, 8 stages, 400 steps of 4,096 tokens, d
 **What remains.** A vocabulary of 32,768 at width 128 still gets a standard model, which had +3.5% with 131,072 tokens per step. Versions were already cheap there, and it was not run again, with or without unit slope (`codec-unit-slope.md`).
 
 **Tests.** `CompressionDefaultsTest.AdamWUsesTheSubspaceMethodAtWidth128`, and the long test `test_standard_model_of_width_128_loses_at_most_three_percent`.
+`test_narrow_standard_model_loses_at_most_three_percent` trains 4 stages of width 128 for 150 steps on generated text, and is expected to fail with +12.2%.

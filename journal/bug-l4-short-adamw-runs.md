@@ -31,4 +31,6 @@ No variant halves the gap in every seed, so none was built. The start of the ste
 to resolve 1%. The corrected second moment is the best lead, at a mean of 0.0% against +1.5%. Its emulation is also a higher rate, which the uncompressed runs did not get.
 Ablations by boundary and finer error diffusion remain untried, and `fenmark` was not run again.
 
-**Test.** `test_recorded_short_adamw_run_loses_at_most_three_percent` is expected to fail. It reads the recorded run, which predates compact axes.
+**Test.** `test_recorded_short_adamw_run_loses_at_most_three_percent` is expected to fail. It reads the recorded run of commit 8a40d49, which predates compact axes.
+A run of `fenmark` takes 13 core-hours, and today's corpus needs a new reference, so the corrected second moment is still untried on it.
+`test_short_adamw_run_loses_at_most_three_percent` trains 8 stages of width 64 for 300 steps on generated text, and is expected to fail with +10.6%. With 4 stages, it has +2.3%.

@@ -29,4 +29,18 @@ The default fork to 16x with 4,096 tokens per step also went from rank 64 to 56 
 
 `test_doubling_the_ratio_keeps_the_loss_within_one_percent` is expected to fail. On its generated corpus, the fork to rank 56 is 7.8% behind its parent after 20 steps.
 
+**Attempt: a gradual change.** The test's model, with commit 31e75ae4 and one seed. Each cell is the validation loss at step 120 against the parent's; the forks are at step 100.
+
+| variant at 16x | generated text | Python's library |
+| --- | --- | --- |
+| Rank 64, kept | +9.6% | +1.6% |
+| The same through 10x, 12x and 14x, four steps each, so that the codec and the weights adapt | +8.9% | +1.6% |
+| Rank 64 with error diffusion | +9.6% | +1.6% |
+| Rank 56; 48; 40; 32 | +7.8; +7.0; +5.5; +6.3% | +1.3; +1.2; +1.3; +1.5% |
+| Rank 64, with only the activations at 1.3 bits; only the gradients at 1.4 | +7.6; +0.6% | +0.9; +0.3% |
+| **No fork: 16x from step 0**, with rank 64; with its default rank | +11.7; +11.8% | +1.5; +1.7% |
+
+A run that has had all of its steps to adapt is as far behind as the fork. So the gap is the cost of 16x for this model, mostly the activations' noise, and no transition removes it.
+Only a code with several times less noise at the same bits would, and trellis coding gains a tenth (`bug-l4-short-adamw-runs.md`). The bug stays open.
+
 **Test.** `test_fork_that_doubles_the_scalar_ratio_keeps_the_rank` and `test_stored_fork_replays_from_its_origin`.
