@@ -74,6 +74,7 @@ simulate:
 	cmake --build build --parallel $(JOBS) --target simulate
 	build/tests/simulation/simulate --count 2500
 	build/tests/simulation/simulate --count 500 --lost-sites
+	build/tests/simulation/simulate --count 1000 --ends
 	build/tests/simulation/simulate --count 200 --divided-updates
 	build/tests/simulation/simulate --count 200 --divided-updates --faulty-machine
 	build/tests/simulation/simulate --count 150 --segmented-updates

@@ -548,6 +548,11 @@ those from 400 on in 074dfce0, and those from 500 on in the later work. [promise
 |S538|open|P49|After a change of `checkpoint.snapshot_every`, a late worker's advice can name a step that never was a snapshot, so its command is refused. No test: it depends on timing ([journal](bug-S538-advice-of-a-missing-snapshot.md))|
 |A541|open|B4, P23|`FixedBatchTest.ALargerClusterIsNoSlowerIfLinksLimitTheStep` and `SiteChoiceTest.ThreeSitesAreNoSlowerWithSlowLinks` miss their limits under slightly other schedules ([journal](bug-A405-slow-start.md#two-tests-that-hold-only-by-their-seeds))|
 |M542|fixed|P37|After a change of `[checkpoint]` settings, a worker with a shorter log deleted a step that another one pinned ([journal](bug-M542-pin-of-a-deleted-step.md))|
+|S543|fixed|P37|A run whose origin no disk had ended without naming it ([journal](bug-S543-lost-origin-is-not-named.md))|
+|M544|fixed|P39, P300|A pin file that was deleted under a running worker was never written again ([journal](bug-M544-deleted-pin-file.md))|
+|A545|fixed|P17, P30|After a rollback, no audit cleared a healthy suspect ([journal](bug-A545-suspect-after-a-rollback.md))|
+|F546|fixed|P130|An empty worker with other token files started a second run beside a stored one ([journal](bug-F546-second-run-with-other-tokens.md))|
+|S547|fixed|P73|A repeated or interrupted `launch` exited with 0 while its off-site archive lacked the final step ([journal](bug-S547-launch-hides-an-incomplete-archive.md))|
 
 ## Promises that conflict
 

@@ -4,6 +4,7 @@
 
 #include "archive/archive_reader.h"
 #include "archive/archive_retention.h"
+#include "base/url_check.h"
 
 namespace farpipe {
 
@@ -16,6 +17,15 @@ void ArchiveStatus::SetSteps(std::set<StepId> intact_steps, const RunHistory& hi
   for (const StepId id : ListPermanentSteps(history, pins)) {
     if (!steps.contains(id)) missing_permanent_steps.insert(id.step);
   }
+}
+
+bool ArchiveStatus::LacksSecondCopy(const std::set<Step>& lost_steps) const {
+  return is_off_site && (newest_step < snapshot_step || (!IsComplete() && !error.empty()) ||
+                         !std::ranges::includes(lost_steps, missing_permanent_steps));
+}
+
+bool IsArchiveOffSite(const RuntimeSettings& settings) {
+  return settings.is_archive_off_site || IsS3Url(settings.archive);
 }
 
 std::string DescribeArchivedEnd(const ArchiveStatus& status) {

@@ -3,6 +3,7 @@
 #include <set>
 #include <string>
 
+#include "config/runtime_settings.h"
 #include "store/pins.h"
 
 namespace farpipe {
@@ -30,7 +31,12 @@ struct ArchiveStatus {
   bool IsComplete() const {
     return has_record && newest_step >= snapshot_step && missing_permanent_steps.empty();
   }
+  // Whether a finished run in one site relies on it for a copy that it lacks. `lost_steps` have no
+  // first copy.
+  bool LacksSecondCopy(const std::set<Step>& lost_steps) const;
 };
+
+bool IsArchiveOffSite(const RuntimeSettings& settings);
 
 // For the last line of a finished run.
 std::string DescribeArchivedEnd(const ArchiveStatus& status);

@@ -73,8 +73,7 @@ class Archiver::Implementation {
         metrics_(options_.metrics_directory, GetCurrentRunIndex(options_.source.history),
                  options_.owner),
         status_{.location = options_.settings.archive,
-                .is_off_site =
-                    options_.settings.is_archive_off_site || IsS3Url(options_.settings.archive)} {}
+                .is_off_site = IsArchiveOffSite(options_.settings)} {}
 
   void RunThread() {
     pthread_setname_np(pthread_self(), "archive");

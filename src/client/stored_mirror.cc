@@ -50,10 +50,10 @@ std::string StoredMirror::DescribeMissingCopy() const {
   return "";
 }
 
-std::set<Step> StoredMirror::ListLostPins() const {
+std::set<Step> StoredMirror::ListLostSteps(RetentionReason reason) const {
   std::set<Step> steps;
-  for (const auto& [id, reason] : retained_steps_) {
-    if (reason == RetentionReason::kPin && !all_sites_.IsComplete(id)) steps.insert(id.step);
+  for (const auto& [id, step_reason] : retained_steps_) {
+    if (step_reason == reason && !all_sites_.IsComplete(id)) steps.insert(id.step);
   }
   return steps;
 }

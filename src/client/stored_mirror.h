@@ -24,8 +24,8 @@ class StoredMirror {
   }
   // Returns what the removal of one site of cluster.workers would lose, or an empty string.
   std::string DescribeMissingCopy() const;
-  // Returns the pinned steps of which no directory has some stage.
-  std::set<Step> ListLostPins() const;
+  // Returns the steps that are retained for `reason`, and of which no directory has some stage.
+  std::set<Step> ListLostSteps(RetentionReason reason) const;
 
  private:
   PinInventory all_sites_;

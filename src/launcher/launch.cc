@@ -114,13 +114,18 @@ std::string DescribeDamage(const OutputDirectory& output, const StoredMirror& mi
   return "";
 }
 
+bool HasOneSite(const std::vector<WorkerConfig>& workers) {
+  return std::ranges::count(workers, workers.front().site, &WorkerConfig::site) ==
+         std::ssize(workers);
+}
+
 // StoredMirror::DescribeMissingCopy for a [cluster] with one site, whose workers have met others.
 // It counts the directories of the absent sites' workers.
 std::string DescribeMissingCopyOfAbsentSites(const OutputDirectory& output) try {
   Config config = output.config();
   const std::vector<WorkerConfig>& members = output.config().cluster.workers;
   const std::string& site = members.front().site;
-  if (std::ranges::count(members, site, &WorkerConfig::site) < std::ssize(members)) return "";
+  if (!HasOneSite(members)) return "";
   std::vector<WorkerConfig>& workers = config.cluster.workers;
   for (const WorkerConfig& member : members) {
     for (const RosterEntry& entry : ReadStoredRoster(output.GetWorkerDirectory(member.name))) {
@@ -147,7 +152,7 @@ bool VerifyFinishedRun(const OutputDirectory& output, bool has_faults) {
   } else if (!risk.empty()) {
     LogToStderr("farpipe: warning: mirroring the finished run: {}", risk);
   } else {
-    if (const std::set<Step> steps = mirror.ListLostPins(); !steps.empty()) {
+    if (const std::set<Step> steps = mirror.ListLostSteps(RetentionReason::kPin); !steps.empty()) {
       LogToStderr("farpipe: warning: no worker holds some stage of pinned step {}",
                   fmt::join(steps, ", "));
     }
@@ -157,6 +162,16 @@ bool VerifyFinishedRun(const OutputDirectory& output, bool has_faults) {
     RetentionFiles(GetPosixFileSystem(), directory).RemoveFinishedMarker();
   }
   return false;
+}
+
+// Whether the workers are in one site, and the off-site archive lacks what that site has.
+bool LacksSecondSite(const OutputDirectory& output, const ArchiveStatus& archive) {
+  const Config& config = output.config();
+  if (!HasOneSite(config.cluster.workers)) return false;
+  const StoredMirror mirror(config, output.path());
+  std::set<Step> lost_steps = mirror.ListLostSteps(RetentionReason::kPin);
+  lost_steps.merge(mirror.ListLostSteps(RetentionReason::kOrigin));
+  return archive.LacksSecondCopy(lost_steps);
 }
 
 // Returns whether it has warned of missing copies. A worker that restarted while the others exited
@@ -199,12 +214,13 @@ int LaunchRun(LaunchOptions options) {
     LogToStdout("{}", DescribeRun(options.config));
     report.WriteSummary(nlohmann::json::object());
     LogToStdout("The run is already finished, at step {}.", report.GetLastStep());
-    FinishArchive(output.config(), output.runs(), output.path(), /*uploads=*/true);
+    const ArchiveStatus archive =
+        FinishArchive(output.config(), output.runs(), output.path(), /*uploads=*/true);
     const Config& config = output.config();
     DeleteReleasedCheckpoints(
         output.path(), config.history,
         CreateRetentionPolicy(config.runtime, config.definition, config.history));
-    return 0;
+    return LacksSecondSite(output, archive) ? kWorkerUnmirroredExitStatus : 0;
   }
   if (options.config.history.empty() &&
       !options.config.definition.CanStartFrom(report.GetLastStep())) {
@@ -239,6 +255,11 @@ int LaunchRun(LaunchOptions options) {
   if (output.IsRunFinished()) {
     output.RecordRunsInWorkers();  // So that a later start changes no file.
     FinishArchive(output.config(), output.runs(), output.path(), /*uploads=*/false);
+    // The workers write their markers before they wait for the archive.
+    if (cluster.interrupt_signal() != 0 && !cluster.HasMirroredEnd()) {
+      LogToStdout("Stopped before the copies were checked. Run the same command again to resume.");
+      return kSignalExitStatusBase + cluster.interrupt_signal();
+    }
     // A schedule of faults takes workers and disks away on purpose.
     return WarnOfUnmirroredEnd(cluster, output) && schedule.faults.empty()
                ? kWorkerUnmirroredExitStatus

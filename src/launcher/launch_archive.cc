@@ -57,11 +57,13 @@ void RestoreWorkers(const Config& config, const RunHistory& runs,
   }
 }
 
-void FinishArchive(const Config& config, const RunHistory& runs, const fs::path& output_directory,
-                   bool uploads) {
-  if (config.runtime.archive.empty()) return;
+ArchiveStatus FinishArchive(const Config& config, const RunHistory& runs,
+                            const fs::path& output_directory, bool uploads) {
+  if (config.runtime.archive.empty()) return {};
   const Step final_step(config.definition.training.steps);
-  ArchiveStatus status{.location = config.runtime.archive, .snapshot_step = final_step};
+  ArchiveStatus status{.location = config.runtime.archive,
+                       .is_off_site = IsArchiveOffSite(config.runtime),
+                       .snapshot_step = final_step};
   PinSet pins;
   std::list<Archiver> archivers;
   for (const fs::path& directory : ListStateDirectories(GetPosixFileSystem(), output_directory)) {
@@ -83,6 +85,7 @@ void FinishArchive(const Config& config, const RunHistory& runs, const fs::path&
     status.error = error.what();
   }
   PrintArchivedEnd(status);
+  return status;
 }
 
 }  // namespace farpipe

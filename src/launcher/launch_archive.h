@@ -4,6 +4,7 @@
 
 #include <filesystem>
 
+#include "archive/archive_status.h"
 #include "config/config.h"
 
 namespace farpipe {
@@ -14,8 +15,8 @@ void RestoreWorkers(const Config& config, const RunHistory& runs,
                     const std::filesystem::path& output_directory);
 
 // For a finished run whose workers have exited: uploads what the archive lacks if `uploads`, and
-// prints what it has.
-void FinishArchive(const Config& config, const RunHistory& runs,
-                   const std::filesystem::path& output_directory, bool uploads);
+// prints what it has. Returns its status, which is empty if the run has no archive.
+ArchiveStatus FinishArchive(const Config& config, const RunHistory& runs,
+                            const std::filesystem::path& output_directory, bool uploads);
 
 }  // namespace farpipe

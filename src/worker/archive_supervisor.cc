@@ -176,12 +176,7 @@ void ArchiveSupervisor::UpdateOutcome(NodeOutcome& outcome) const {
     outcome.message = "The sites do not all have their copies, but the archive counts as a site.";
   }
   outcome.message += " " + DescribeArchivedEnd(status);
-  // A run in one site relies on the archive for its second copy. A lost pin has no first one.
-  const bool has_failed =
-      status.newest_step < status.snapshot_step ||
-      (!status.IsComplete() && !status.error.empty()) ||
-      !std::ranges::includes(outcome.lost_steps, status.missing_permanent_steps);
-  outcome.is_unmirrored |= status.is_off_site && has_failed && outcome.site_count < 2;
+  outcome.is_unmirrored |= status.LacksSecondCopy(outcome.lost_steps) && outcome.site_count < 2;
 }
 
 }  // namespace farpipe

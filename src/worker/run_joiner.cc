@@ -220,9 +220,12 @@ std::string RunJoiner::OnHello(const Hello& hello, bool is_dialled) {
     is_opening_peer_files_ = true;
     SpawnTask(services_.io_context.get_executor(), OpenPeerFiles(hello.run.data_digest.value()));
   }
-  if (is_opening_peer_files_) return "this worker is looking for the token files of the run";
-  const RunIdentity& run = services_.transport.GetRunIdentity();
   const Time now = GetMonotonicTime();
+  if (is_opening_peer_files_) {
+    selector_.OnDeferredHello(hello, is_dialled, now);
+    return "this worker is looking for the token files of the run";
+  }
+  const RunIdentity& run = services_.transport.GetRunIdentity();
   const Hello own{.name = services_.options.name, .run = run, .join_state = GetJoinState()};
   if (const std::optional<ConflictingRun> conflict = conflicts_.OnHello(own, hello, now)) {
     services_.console.PrintLine(

@@ -334,6 +334,11 @@ Decision RunSelector::ConsiderNewRun(const RunIdentity& local, const Hello& hell
   return WaitFor(fmt::format("this worker and {} have not agreed on a new run yet", hello.name));
 }
 
+void RunSelector::OnDeferredHello(const Hello& hello, bool is_dialled, Time now) {
+  MergeSearch(hello, is_dialled, now);
+  candidate_time_ = now;
+}
+
 Decision RunSelector::OnHello(const RunIdentity& local, const Hello& hello, bool is_dialled,
                               Time now) {
   has_met_peer_ = true;

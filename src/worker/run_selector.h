@@ -86,6 +86,8 @@ class RunSelector {
   bool MayDelayHello(const RunIdentity& local, const Hello& hello) const;
   // `local` is the worker's present identity. Never returns kRefuse; SelectAction does.
   Decision OnHello(const RunIdentity& local, const Hello& hello, bool is_dialled, Time now);
+  // For a hello that this worker cannot judge yet. Its address counts as having answered.
+  void OnDeferredHello(const Hello& hello, bool is_dialled, Time now);
   void OnConnectFailed(const std::string& address, ConnectFailure failure,
                        const std::string& reason, Time now);
   void OnOtherProtocolVersion();

@@ -80,6 +80,19 @@ def test_runs_that_meet_both_name_the_one_with_the_history(run):
     group.wait_for_step("b", len(group.read_commits("b")) + 5)
 
 
+def test_an_empty_worker_with_other_tokens_starts_no_run_beside_a_stored_one(run):
+    """F546."""
+    group = FixedAddressGroup(run, {**SETTINGS, "model.layers_per_stage": [1]}, names="a")
+    group.start("a", 0)
+    group.wait_for_step("a", 2)
+    write_shard(run.directory / "other.bin", generate_tokens(20000, seed=3))
+    group.start("c", 0, *format_overrides(select_train_data(run, "other.bin")), join="a")
+    wait_until(lambda: group.processes["c"].poll() is not None
+               or "Joined run" in group.read_log("c"), "c decides")
+    assert group.processes["c"].poll() == 1, group.read_log("c")
+    assert not group.get_directory("c").exists()
+
+
 def test_a_start_after_the_loss_of_every_machine_says_so(run):
     group, run_id = create_stopped_run(run)
     group.start_workers(STORED_STAGES, join="ab")

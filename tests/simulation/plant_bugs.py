@@ -92,6 +92,34 @@ DIVISION_BUGS = {
     ],
 }
 
+# Only a disturbed end of a run can show these.
+END_BUGS = {
+    "an end on a check of other members": [
+        ("src/protocol/durability/mirror_checker.cc",
+         "return std::ranges::includes(check.members, HashMembers(workers));", "return true;")
+    ],
+    "an end on a check without the latest pins": [
+        ("src/protocol/durability/mirror_checker.cc",
+         "if (check.pin_count != context.pins.entries().size()) return false;", "")
+    ],
+    "an end that ignores abandoned pins": [
+        ("src/protocol/durability/mirror_checker.cc",
+         "if (!abandoned_pins.unmirrored_steps.empty()) return std::nullopt;", "")
+    ],
+    "an end on a check from before a suspension": [
+        ("src/protocol/durability/finish_tracker.cc", "+ kMessageLifetime) {", "+ seconds(9999)) {")
+    ],
+    "an end that ignores absent holders": [
+        ("src/protocol/durability/mirror_checker.cc", "if (!context_.has_unavailable_worker) {",
+         "if (true) {")
+    ],
+    "an end on unverified files": [
+        ("src/protocol/storage/checkpoint_manager.cc",
+         "(!entry.is_verified || info.step > ledger_.GetDurableStep())",
+         "(info.step > ledger_.GetDurableStep())")
+    ],
+}
+
 
 def build_simulator(thread_count):
     subprocess.run(["cmake", "--build", "build", "--target", "simulate", f"-j{thread_count}"],
@@ -129,7 +157,8 @@ def find_bug(seed_count, arguments):
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--count", type=int, default=400, help="seeds per bug; audit bugs get 5x")
+    parser.add_argument("--count", type=int, default=400,
+                        help="seeds per bug; audit bugs get 5x, and bugs of the end 2x")
     parser.add_argument("--threads", type=int, default=len(os.sched_getaffinity(0)))
     parser.add_argument("--filter", default="", help="only the bugs whose name has this text")
     options = parser.parse_args()
@@ -144,10 +173,13 @@ def main():
     missed_bugs = []
     for bugs, seed_count, arguments in [
             (BUGS, options.count, []), (AUDIT_BUGS, 5 * options.count, ["--faulty-worker"]),
-            (DIVISION_BUGS, options.count, ["--faulty-machine", "--divided-updates"])]:
-        subprocess.run([CORRECT_SIMULATOR, f"--count={seed_count}", f"--threads={options.threads}",
-                        *arguments], check=True)
-        for name in filter(lambda name: options.filter in name, bugs):
+            (DIVISION_BUGS, options.count, ["--faulty-machine", "--divided-updates"]),
+            (END_BUGS, 2 * options.count, ["--ends"])]:
+        names = [name for name in bugs if options.filter in name]
+        if names:
+            subprocess.run([CORRECT_SIMULATOR, f"--count={seed_count}",
+                            f"--threads={options.threads}", *arguments], check=True)
+        for name in names:
             build_with_bug(bugs[name], options.threads)
             failure = find_bug(seed_count, [f"--threads={options.threads}", *arguments])
             print(f"{name}: {failure or 'not found'}", flush=True)

@@ -4,6 +4,7 @@
 #include <mutex>
 
 #include "kernels/thread_pool.h"
+#include "simulation/end_campaign.h"
 #include "simulation/fault_campaign.h"
 #include "simulation/faulty_machine_campaign.h"
 #include "simulation/memory_pressure.h"
@@ -95,16 +96,23 @@ void AddStatistics(Cluster& cluster, SeedResults& results) {
   }
 }
 
-void RunSiteLossSeed(uint64_t seed, const Oracle& oracle, TraceLevel trace_level, std::mutex& mutex,
-                     SeedResults& results) {
+// For HardwareFaults::kLostSites, or else kEndOfRun.
+void RunSingleCampaignSeed(uint64_t seed, const Oracle& oracle, TraceLevel trace_level,
+                           bool loses_sites, std::mutex& mutex, SeedResults& results) {
   current_seed = seed;
   SeededRandom random({kScenarioStream, seed});
-  Scenario scenario = DrawSiteLossScenario(*oracle.definition, random);
+  Scenario scenario = loses_sites ? DrawSiteLossScenario(*oracle.definition, random)
+                                  : DrawScenario(*oracle.definition, random);
+  // Only a run with several sites has one to release.
+  const std::vector<WorkerConfig>& workers = scenario.config.cluster.workers;
+  while (!loses_sites && workers.size() > 1 && workers.front().site == workers.back().site) {
+    scenario = DrawScenario(*oracle.definition, random);
+  }
   if (trace_level != TraceLevel::kNone) fmt::print("{}\n", FormatConfig(scenario.config));
   Cluster cluster(std::move(scenario), oracle, seed, trace_level);
   std::string failure;
   try {
-    RunSiteLossCampaign(cluster);
+    loses_sites ? RunSiteLossCampaign(cluster) : RunEndCampaign(cluster);
   } catch (const std::exception& error) {
     cluster.world().Trace("", "FAILURE {}", failure = error.what());
   }
@@ -210,8 +218,8 @@ SeedResults RunSeeds(uint64_t first_seed, uint64_t seed_count, int thread_count,
                     : DrawRun(random, /*may_delay_updates=*/!divides_updates, overrides));
     for (uint64_t seed = std::max(group * kSeedsPerDefinition, first_seed);
          seed < std::min((group + 1) * kSeedsPerDefinition, end_seed); ++seed) {
-      loses_sites
-          ? RunSiteLossSeed(seed, oracle, trace_level, mutex, results)
+      loses_sites || hardware_faults == HardwareFaults::kEndOfRun
+          ? RunSingleCampaignSeed(seed, oracle, trace_level, loses_sites, mutex, results)
           : RunSeed(seed, oracle, trace_level, hardware_faults, divides_updates, mutex, results);
     }
   });

@@ -21,6 +21,7 @@ enum class HardwareFaults : uint8_t {
   kFaultyMachine,           // Every seed runs RunFaultyMachineCampaign.
   kRebootingFaultyMachine,  // The same, with reboots.
   kLostSites,               // Every seed runs RunSiteLossCampaign.
+  kEndOfRun,                // Every seed runs RunEndCampaign.
 };
 
 // Runs the random scenario of each seed in [first_seed, first_seed + seed_count). A seed's outcome

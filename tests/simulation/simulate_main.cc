@@ -56,6 +56,10 @@ int RunCommand(int argc, char** argv) {
          "--lost-sites", [&] { hardware_faults = HardwareFaults::kLostSites; },
          "Lose, split and restore whole sites, whose stages the other sites must take over")
       ->excludes("--faulty-worker", "--faulty-machine", "--rebooting-machine");
+  app.add_flag_callback(
+         "--ends", [&] { hardware_faults = HardwareFaults::kEndOfRun; },
+         "Disturb the end of the run, and check each exit with status 0 against the disks")
+      ->excludes("--faulty-worker", "--faulty-machine", "--rebooting-machine", "--lost-sites");
   app.add_option("--site-loss-costs", site_loss_config,
                  "Measure what faults of sites cost this job instead, for --count seeds")
       ->check(CLI::IsMember({"fenmark", "fenmark-linkbound", "fenmark-1300m"}));

@@ -21,6 +21,14 @@ void MergeDisputeMarks(const std::map<Stage, DisputeMark>& source,
   }
 }
 
+// A rollback may have abandoned the disputed step. Every step of that fork follows the dispute.
+Step FindFirstClearingStep(const RunHistory& history, const Suspicion& suspicion) {
+  if (suspicion.run_index < 0 || suspicion.run_index >= GetCurrentRunIndex(history)) {
+    return suspicion.step;
+  }
+  return std::min(suspicion.step, GetLastSharedStep(history, suspicion.run_index) + 1);
+}
+
 }  // namespace
 
 std::set<MachineId> ListMachineKeys(const WorkerName& worker, const Suspicion& suspicion) {
@@ -66,7 +74,8 @@ void InvalidationLog::MergeSuspicions(const Suspicions& suspicions) {
     MergeDisputeMarks(known.last_disputes, merged.last_disputes);
     MergeDisputeMarks(suspicion.last_disputes, merged.last_disputes);
     if (suspicion.version == known.version) {
-      merged.step = std::max(suspicion.step, known.step);
+      std::tie(merged.run_index, merged.step) = std::max(
+          std::pair(suspicion.run_index, suspicion.step), std::pair(known.run_index, known.step));
       merged.opponents.insert(known.opponents.begin(), known.opponents.end());
       merged.stages.insert(known.stages.begin(), known.stages.end());
       merged.machine_ids.insert(known.machine_ids.begin(), known.machine_ids.end());
@@ -82,6 +91,7 @@ void InvalidationLog::AddSuspects(const std::set<WorkerName>& workers, Stage sta
   for (const WorkerName& worker : workers) {
     const Suspicion* known = FindOrNull(suspicions_, worker);
     Suspicion suspicion{(known != nullptr ? known->version : 0) | 1, step, workers};
+    suspicion.run_index = GetCurrentRunIndex(context_.options.history);
     suspicion.opponents.erase(worker);
     if (known != nullptr && !known->stages.empty()) {
       suspicion.opponents.insert(known->opponents.begin(), known->opponents.end());
@@ -134,7 +144,7 @@ std::map<WorkerName, Step> InvalidationLog::ListSuspects(Stage stage,
         (has_passed_audit || excluded_count == std::ssize(suspicion.opponents));
     if (suspicion.AppliesTo(stage) &&
         (includes_explained || (!is_explained && !is_excluded(worker)))) {
-      suspects[worker] = suspicion.step;
+      suspects[worker] = FindFirstClearingStep(context_.options.history, suspicion);
     }
   }
   return suspects;

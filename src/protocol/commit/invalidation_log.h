@@ -49,8 +49,9 @@ class InvalidationLog {
   const std::set<Invalidation>& List() const { return invalidations_; }
   const Suspicions& suspicions() const { return suspicions_; }
   std::set<WorkerName> ListExcluded() const;
-  // With Suspicion::step. An exclusion explains the disputes of the excluded worker and of its
-  // opponents. It shows neither that they are healthy, nor that its machine's other workers are.
+  // With the first step whose audit clears each. An exclusion explains the disputes of the excluded
+  // worker and of its opponents. It shows neither that they are healthy, nor that its machine's
+  // other workers are.
   std::map<WorkerName, Step> ListSuspects(Stage stage, bool includes_explained = false) const;
   // Returns the earliest step of `stage` whose dispute has made a suspect in this epoch.
   std::optional<Step> FindDisputedStep(Stage stage) const;

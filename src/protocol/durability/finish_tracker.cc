@@ -108,7 +108,12 @@ std::string FinishTracker::DescribeMirror() const {
                 "The final step was in each of the sites {}, but worker {} has reported a disk "
                 "error since. Export it before releasing any site.",
                 sites, fmt::join(late_disk_failures_, ", "));
-  if (check.unmirrored_steps.empty()) return text;
+  if (check.unmirrored_steps.empty() && check.lost_steps.empty()) return text;
+  // Unlike a pin, an origin cannot be removed, so one that is gone does not prevent a safe end.
+  if (check.unmirrored_steps.empty()) {
+    return fmt::format("{} No worker has step {}, the origin of a fork.", text,
+                       fmt::join(check.lost_steps, ", "));
+  }
   return fmt::format(
       "{} Step {} is not mirrored, for lack of disk space or of a reachable holder, so releasing "
       "a site may lose it.",

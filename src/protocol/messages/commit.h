@@ -44,8 +44,9 @@ struct Suspicion {
   std::optional<RunStep> legacy_unaudited_step;  // Only in the metadata of releases before 0.4.0.
   int exclusion_run_index = 0;                   // The run in which it was last excluded.
   std::map<Stage, DisputeMark> last_disputes;    // No audit removes them.
+  int run_index = 0;                             // The run in which `step` was disputed.
   FARPIPE_MESSAGE(Suspicion, version, step, opponents, stages, machine_ids, legacy_unaudited_step,
-                  exclusion_run_index, last_disputes)
+                  exclusion_run_index, last_disputes, run_index)
   bool AppliesTo(Stage stage) const { return version % 2 == 1 || stages.contains(stage); }
 };
 using Suspicions = std::map<WorkerName, Suspicion>;

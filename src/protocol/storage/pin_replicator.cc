@@ -7,6 +7,8 @@ namespace {
 
 // A worker ignores the sessions of the joiners that it refers to another.
 constexpr Duration kPinRefreshInterval = seconds(30);
+// The file of a pin may be deleted while the worker runs.
+constexpr Duration kPinCheckInterval = seconds(5);
 // Each pin costs an fsync, and commits wait behind the job.
 constexpr size_t kMaxPinsPerJob = 8;
 
@@ -15,6 +17,7 @@ constexpr size_t kMaxPinsPerJob = 8;
 Completion PinReplicator::LoadPins(Store& store) try {
   return [this, pins = store.ReadPins()] {
     stored_pins_ = pins;
+    next_check_time_ = context_.now + kPinCheckInterval;
     context_.pins.Merge(pins);
     context_.pins.MarkLoaded();
   };
@@ -54,9 +57,10 @@ void PinReplicator::PublishPins() {
 
 void PinReplicator::StorePins() {
   const PinSet& pins = context_.pins.entries();
-  const bool is_loaded = context_.pins.IsLoaded();
+  const bool needs_load =
+      !context_.pins.IsLoaded() || (!stored_pins_.empty() && context_.now >= next_check_time_);
   if (!disk_.IsOpen() || is_busy_ || !disk_.IsRetryDue() ||
-      (is_loaded && stored_pins_.size() == pins.size())) {
+      (!needs_load && stored_pins_.size() == pins.size())) {
     return;
   }
   PinSet new_pins;
@@ -65,9 +69,9 @@ void PinReplicator::StorePins() {
   }
   is_busy_ = true;
   disk_.Submit(
-      [this, new_pins, is_loaded](Store& store) -> Completion {
+      [this, new_pins, needs_load](Store& store) -> Completion {
         store.GetRetentionFiles().AddPins(new_pins);
-        return [this, new_pins, on_loaded = is_loaded ? Completion() : LoadPins(store)] {
+        return [this, new_pins, on_loaded = needs_load ? LoadPins(store) : Completion()] {
           is_busy_ = false;
           stored_pins_.insert(new_pins.begin(), new_pins.end());
           if (on_loaded) on_loaded();

@@ -36,6 +36,7 @@ class PinReplicator {
   size_t published_count_ = 0;  // Pins are only added, so their count identifies a version.
   std::set<WorkerName> new_peers_;
   std::set<WorkerName> reporting_peers_;  // Those that have sent their pins in their last session.
+  Time next_check_time_ = Time::min();    // Of the files of `stored_pins_`.
   Time next_refresh_time_ = Time::min();
 };
 

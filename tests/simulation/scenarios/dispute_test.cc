@@ -207,6 +207,25 @@ TEST(SuspicionTest, AnAuditInAnotherStageDoesNotClearTheDisputedOne) {
   EXPECT_TRUE(log.ListSuspects(Stage(0)).contains("b"));
 }
 
+// A545.
+TEST(SuspicionTest, AnAuditOfAnyStepOfARollbackClearsAnEarlierSuspect) {
+  NullHost host;
+  Context context{.options = {.definition = CreateMinimalRun(1, "scalar", {}).definition},
+                  .host = host};
+  InvalidationLog log(context);
+  log.AddSuspects({"a", "b"}, Stage(0), Step(600));
+  RunHistory history(2, {.definition = ListDefinition(*context.options.definition)});
+  history.back().fork_step = Step(50);
+  Context fork_context{.options = {.definition = context.options.definition, .history = history},
+                       .host = host};
+  InvalidationLog fork_log(fork_context);
+  fork_log.MergeSuspicions(log.suspicions());
+  EXPECT_EQ(fork_log.ListSuspects(Stage(0)).at("a"), Step(51));
+  fork_log.AddSuspects({"a", "c"}, Stage(0), Step(70));
+  fork_log.MergeSuspicions(log.suspicions());
+  EXPECT_EQ(fork_log.ListSuspects(Stage(0)).at("a"), Step(70));
+}
+
 TEST(SuspicionTest, AReplacementWithTheNameOfAnExcludedWorkerLeavesItsMachineUnsuspected) {
   NullHost host;
   Context context{.options = {.definition = CreateMinimalRun(1, "scalar", {}).definition},

@@ -371,6 +371,44 @@ TEST_F(MixedRetentionTest, ASnapshotThatWasNotDueUnderTheRecordedPolicyIsNotRepo
   EXPECT_FALSE(machine.outcome.value().is_unmirrored) << machine.outcome.value().message;
 }
 
+// S543.
+TEST_F(MixedRetentionTest, TheLastLineNamesAnOriginThatNoDiskHas) {
+  Cluster& cluster = StartCluster({}, {});
+  cluster.RunUntilCommit(Step(12));
+  cluster.CreateFork(0, Step(10), {"training.steps=20"});
+  cluster.AnnounceFork(cluster.GetMachine("a"));
+  cluster.RunUntilCommit(Step(20));
+  ExpectSafeEnd();
+  for (Machine* machine : cluster.ListMachines()) {
+    for (const CheckpointFile& file :
+         StoreReader(machine->disk, kStateDirectory).ListAllCheckpointFiles()) {
+      if (file.step == Step(10)) machine->disk.RemoveFile(file.path);
+    }
+  }
+  cluster.StartAllWorkers();
+  ExpectSafeEnd();
+  EXPECT_THAT(cluster.GetMachine("a").outcome.value().message,
+              testing::EndsWith("No worker has step 10, the origin of a fork."));
+}
+
+// M544.
+TEST_F(MixedRetentionTest, AWorkerWritesADeletedPinFileAgain) {
+  LengthenRun();
+  Cluster& cluster = StartCluster({}, {});
+  cluster.RunUntilCommit(Step(12));
+  Machine& machine = cluster.GetMachine("b");
+  const auto list_pin_files = [&] {
+    return machine.disk.ListDirectory(std::filesystem::path(kStateDirectory) / "pins");
+  };
+  cluster.PinStep(cluster.GetMachine("a"), Step(10));
+  cluster.RunFor(3s);
+  const std::vector<std::string> names = list_pin_files();
+  ASSERT_EQ(names.size(), 1);
+  machine.disk.RemoveFile(std::filesystem::path(kStateDirectory) / "pins" / names.front());
+  cluster.RunFor(6s);
+  EXPECT_EQ(list_pin_files(), names);
+}
+
 class LateRuleTest : public MixedRetentionTest, public testing::WithParamInterface<bool> {};
 
 // M527. The parameter says whether the side of `b` restarts during the partition.

@@ -37,6 +37,12 @@ TEST(SeedTest, PartialDelaysAreSafeAndLive) {
   }
 }
 
+TEST(SeedTest, DisturbedEndsReleaseNoRetainedStep) {
+  EXPECT_THAT(
+      RunSeeds(0, 16, CountAvailableCpus(), TraceLevel::kNone, HardwareFaults::kEndOfRun).failures,
+      testing::IsEmpty());
+}
+
 TEST(SeedTest, ASeedRepeatsExactly) {
   const SeedResults first = RunSeeds(100, 12, 1, TraceLevel::kNone);
   const SeedResults second = RunSeeds(100, 12, 2, TraceLevel::kNone);
