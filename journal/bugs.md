@@ -553,6 +553,13 @@ those from 400 on in 074dfce0, and those from 500 on in the later work. [promise
 |A545|fixed|P17, P30|After a rollback, no audit cleared a healthy suspect ([journal](bug-A545-suspect-after-a-rollback.md))|
 |F546|fixed|P130|An empty worker with other token files started a second run beside a stored one ([journal](bug-F546-second-run-with-other-tokens.md))|
 |S547|fixed|P73|A repeated or interrupted `launch` exited with 0 while its off-site archive lacked the final step ([journal](bug-S547-launch-hides-an-incomplete-archive.md))|
+|M548|fixed|P300|A drain named a step that no staying worker had logged ([journal](bug-M548-drain-precedes-the-log.md))|
+|M549|fixed|B1, P2|`launch` and `export` did not sync the directories that they created ([journal](bug-M549-unsynced-directories.md))|
+|A610|fixed|P170|After a power loss, a minority never took over ([journal](bug-A610-unsynced-commit-timing.md))|
+|R611|fixed|P285|Origins counted towards `archive_keep_snapshots`, so each fork cost the archive a snapshot ([journal](bug-R611-origins-displace-snapshots.md))|
+|S612|fixed|P49|On a noisy loss, the advice after a divergence abandoned hundreds of healthy steps ([journal](bug-S612-advice-on-a-noisy-loss.md))|
+|A613|fixed|P27|An empty worker was refused for the memory of a new run's defaults ([journal](bug-A613-replacement-needs-more-memory.md))|
+|F614|fixed|P42|A fork to AdamW could keep its delayed microbatches ([journal](bug-F614-fork-to-adamw-keeps-the-delay.md))|
 
 ## Promises that conflict
 

@@ -535,3 +535,4 @@ It also found races or weak assertions in six new tests. Their repairs were not 
 | --- | --- | --- |
 | The simulator's check for gaps in a commit log | Seed 1444 cut steps 8 to 10 off a log and emptied its copy. A power loss brought back `commits/pending`, so the next start restored steps 9 and 10. The checker knew only of damage before a log's last intact record, and now also counts what a truncation removes | The product was right. As strict as the stated rule for logs of up to 256 steps, which all random schedules have. In a longer log, a cut in an earlier segment would also excuse gaps in the later ones |
 | `test_slow_links_get_a_relay_site_and_the_proposal_launches` | It runs with fixed stages. With injected delays, a relay worker rightly became the guest of a slowed stage. `DetourTest.AStepIsShorterThanTheDirectLinkAllows` checks the same with guests allowed | PENDING |
+| `ArchiveRetentionTest.AbandonedStepsExpireOnceTheForkHasAnArchivedSnapshot` | An archived origin no longer expires the only snapshot (R611) | PENDING |

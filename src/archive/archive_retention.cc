@@ -36,6 +36,10 @@ ArchiveRetention::ArchiveRetention(const RunHistory& history, const RetentionPol
   std::erase_if(snapshots, [&](Step step) { return !policy.IsSnapshotStep(step); });
   if (snapshots.empty()) return;
   safe_snapshot_ = FindSafeSnapshot(history, policy, *snapshots.rbegin());
+  // Origins are kept anyway, and must not displace the snapshots.
+  std::erase_if(snapshots, [&](Step step) {
+    return step != policy.final_step && policy.FindPeriodicSnapshot(step) != step;
+  });
   if (std::ssize(snapshots) >= keep_count) {
     oldest_kept_step_ = *std::prev(snapshots.end(), keep_count);
   }

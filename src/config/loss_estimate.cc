@@ -6,6 +6,7 @@
 
 #include <algorithm>
 #include <array>
+#include <bitset>
 #include <climits>
 #include <cmath>
 
@@ -188,9 +189,17 @@ bool IsLargeRun(const RunDefinition& definition) {
          definition.GetTokensPerStep() >= kMinSampledTokensPerStep;
 }
 
+std::bitset<3> ListFailedDelayConditions(const RunDefinition& definition) {
+  const TrainingSettings& training = definition.training;
+  return std::bitset<3>()
+      .set(0, definition.optimizer.name != "muon")
+      .set(1, definition.optimizer.learning_rate > kMaxDelayedLearningRate)
+      .set(2, training.delayed_microbatches > kMeasuredDelayedShare * training.microbatches);
+}
+
 // The correction of Muon's Nesterov term depends on the momentum, and was tuned for the default.
 bool IsPartialDelayMeasured(const RunDefinition& definition) {
-  return SuitsPartialDelay(definition) && !HasTrainedWeights(definition) &&
+  return ListFailedDelayConditions(definition).none() && !HasTrainedWeights(definition) &&
          definition.optimizer.momentum == OptimizerSettings().momentum;
 }
 
@@ -222,11 +231,8 @@ void SetDefaultProductBits(RunDefinition& definition) {
   definition.training.product_bits = is_measured ? 7 : 8;
 }
 
-bool SuitsPartialDelay(const RunDefinition& definition) {
-  return definition.optimizer.name == "muon" &&
-         definition.optimizer.learning_rate <= kMaxDelayedLearningRate &&
-         definition.training.delayed_microbatches <=
-             kMeasuredDelayedShare * definition.training.microbatches;
+bool FailsFurtherDelayCondition(const RunDefinition& base, const RunDefinition& fork) {
+  return (ListFailedDelayConditions(fork) & ~ListFailedDelayConditions(base)).any();
 }
 
 // Overlapping steps shorten those of `fenmark` by about 8%. They are off where the loss is

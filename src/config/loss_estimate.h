@@ -17,8 +17,9 @@ void SetDefaultBackward(RunDefinition& definition);
 // Sets training.product_bits, which follows training.backward.
 void SetDefaultProductBits(RunDefinition& definition);
 
-// Whether the optimizer, its learning rate and the step size allow training.delayed_microbatches.
-bool SuitsPartialDelay(const RunDefinition& definition);
+// Delayed microbatches need Muon, a moderate learning rate, and twice as many microbatches. Returns
+// whether `fork` fails one of these conditions that `base` meets.
+bool FailsFurtherDelayCondition(const RunDefinition& base, const RunDefinition& fork);
 
 // Delays half of the microbatches where that has been measured and can shorten a step. Follows
 // SetDefaultBackward.

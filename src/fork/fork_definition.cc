@@ -163,7 +163,7 @@ RunRecord CreateFork(const RunHistory& history, const RunCommit& commit, ForkCha
   }
   inherited.origin.fork.ranks = ListSubspaceRanks(*parent);
   ResolveDefinition(config, &inherited);
-  if (SuitsPartialDelay(base_definition) && !SuitsPartialDelay(config.definition)) {
+  if (FailsFurtherDelayCondition(base_definition, config.definition)) {
     inherited.training.delayed_microbatches = 0;
     ResolveDefinition(config, &inherited);
   }

@@ -26,8 +26,13 @@ class LossBoundEstimator {
     previous_loss_ = loss;
     window_sum_ += loss;
     if (++loss_count_ % kWindowStepCount != 0) return std::numeric_limits<double>::infinity();
-    return std::exchange(window_sum_, 0) / kWindowStepCount +
-           kNoiseFactor * difference_sum_ / static_cast<double>(loss_count_ - 1);
+    return std::exchange(window_sum_, 0) / kWindowStepCount + GetNoiseMargin();
+  }
+
+  // Zero until a window is complete.
+  double GetNoiseMargin() const {
+    if (loss_count_ < kWindowStepCount) return 0;
+    return kNoiseFactor * difference_sum_ / static_cast<double>(loss_count_ - 1);
   }
 
  private:
@@ -54,7 +59,7 @@ std::set<Step> SelectHealthySteps(const LossHistory& history, const std::set<Ste
       estimator = {};
     }
     min_loss = std::min(min_loss, estimator.AddLoss(loss));
-    if (candidates.contains(step)) min_loss = std::min(min_loss, loss);
+    if (candidates.contains(step)) min_loss = std::min(min_loss, loss + estimator.GetNoiseMargin());
     const double max_loss = kMaxLossIncrease * min_loss;
     excess_factor = max_loss > 0 ? std::max(1.0, loss / max_loss) : 1;
     if (candidates.contains(step) && loss <= max_loss) steps.insert(step);

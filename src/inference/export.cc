@@ -22,6 +22,7 @@
 #include "stage/initial_weights.h"
 #include "stage/transformers_config.h"
 #include "store/file_system.h"
+#include "store/files.h"
 
 namespace farpipe {
 namespace {
@@ -236,7 +237,9 @@ void ExportModel(const CommittedStep& step, const std::optional<TokenizerFile>& 
   const bool keeps_directory = MustKeepDirectory(target);
   const std::filesystem::path temporary =
       CreateTemporaryPath(keeps_directory ? inner_prefix : target);
-  std::filesystem::create_directories(target.parent_path());
+  if (!std::filesystem::exists(target.parent_path())) {
+    CreateDurableDirectory(GetPosixFileSystem(), target.parent_path());
+  }
   // The export takes the place of an existing empty directory.
   denied_modes |= ComputeDeniedModes(target, target);
   const ScopedUmask restricted_umask(denied_modes);

@@ -13,6 +13,7 @@
 #include "base/permissions.h"
 #include "launcher/core_reservation.h"
 #include "launcher/speed_limiter.h"
+#include "store/files.h"
 #include "transport/proxy_token.h"
 #include "worker/injected_faults.h"
 
@@ -89,7 +90,10 @@ LocalWorker::~LocalWorker() = default;
 
 void LocalWorker::Start() {
   if (process_) return;
-  if (std::filesystem::create_directories(directory())) DenyOtherUsers(directory());
+  if (!std::filesystem::exists(directory())) {
+    CreateDurableDirectory(GetPosixFileSystem(), directory());
+    DenyOtherUsers(directory());
+  }
   const std::filesystem::path output_path = directory() / kWorkerOutputName;
   const FileDescriptor output(
       CheckSystemCall(open(output_path.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0644),

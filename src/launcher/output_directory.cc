@@ -11,6 +11,7 @@
 #include "launcher/commit_import.h"
 #include "launcher/launch_archive.h"
 #include "launcher/random_secret.h"
+#include "store/files.h"
 #include "store/read_retry.h"
 #include "store/retention_files.h"
 #include "store/run_directory.h"
@@ -25,7 +26,7 @@ namespace fs = std::filesystem;
 
 // The processes of a launch that has just been killed hold their locks for a moment longer.
 std::unique_ptr<DirectoryLock> WaitForLock(const fs::path& directory) {
-  fs::create_directories(directory);
+  if (!fs::exists(directory)) CreateDurableDirectory(GetPosixFileSystem(), directory);
   const auto deadline = std::chrono::steady_clock::now() + std::chrono::seconds(2);
   for (;; std::this_thread::sleep_for(std::chrono::milliseconds(20))) {
     try {

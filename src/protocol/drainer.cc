@@ -62,6 +62,11 @@ bool Drainer::IsHandedOver(Stage stage) const {
          assignment->handed_over_step >= required_step;
 }
 
+Step Drainer::GetStayingLogEnd() const {
+  if (!overlay_.membership().HasDrainingWorker()) return Step(0);
+  return context_.is_draining ? staying_log_end_ : ledger_.GetDurableStep();
+}
+
 bool Drainer::HasRecipient() const {
   return std::ranges::any_of(overlay_.membership().ListReachable(), [&](const WorkerInfo* worker) {
     return worker->name != context_.GetName() && CanTakeHandover(*worker);
@@ -144,7 +149,15 @@ std::optional<NodeOutcome> Drainer::UpdateDrain(bool is_ending) {
   if (disk_.IsHung() || checkpoints_.HasUnreadableFile()) {
     incomplete_report_end_ = context_.now + kRefreshInterval;
   }
-  const std::string remaining_work = is_ending ? "" : DescribeRemainingWork();
+  std::string remaining_work = is_ending ? "" : DescribeRemainingWork();
+  if (remaining_work.empty() && !completion_time_) {
+    completion_time_ = context_.now;
+    completion_step_ = ledger_.GetCommittedStep();
+  }
+  if (remaining_work.empty() && !is_ending && HasRecipient() &&
+      staying_log_end_ < completion_step_) {
+    remaining_work = fmt::format("no worker that stays has logged step {}", completion_step_);
+  }
   const int grace_period_ms = context_.options.settings.grace_period_ms;
   const bool is_overdue = context_.now >= *start_time_ + milliseconds(grace_period_ms);
   if (!remaining_work.empty()) {
@@ -155,12 +168,8 @@ std::optional<NodeOutcome> Drainer::UpdateDrain(bool is_ending) {
                     "directory if possible. The same command rejoins the run.",
                     grace_period_ms, remaining_work)};
   }
-  if (!completion_time_) {
-    completion_time_ = context_.now;
-    completion_step_ = ledger_.GetCommittedStep();
-  }
   const bool is_flooding =
-      !overlay_.ListNeighbors().empty() && context_.now < *completion_time_ + kFloodDuration;
+      !overlay_.ListNeighbors().empty() && context_.now < completion_time_.value() + kFloodDuration;
   const bool is_logging =
       ledger_.IsAppending() && ledger_.GetDurableStep() < completion_step_ && !disk_.IsHung();
   if ((is_flooding || is_logging) && !is_overdue) return std::nullopt;
@@ -183,7 +192,7 @@ std::optional<NodeOutcome> Drainer::UpdateDrain(bool is_ending) {
   }
   return NodeOutcome{NodeOutcome::Kind::kStopped,
                      fmt::format("Drained after step {}. The same command rejoins the run.",
-                                 ledger_.GetCommittedStep())};
+                                 std::min(ledger_.GetCommittedStep(), staying_log_end_))};
 }
 
 }  // namespace farpipe

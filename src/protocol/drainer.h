@@ -38,6 +38,11 @@ class Drainer {
   // Returns the outcome once this worker has drained, or its grace period has ended. A run that
   // `is_ending` saves nothing more.
   std::optional<NodeOutcome> UpdateDrain(bool is_ending);
+  void OnGossip(const Gossip& gossip) {
+    staying_log_end_ = std::max(staying_log_end_, gossip.staying_log_end);
+  }
+  // The last commit that a worker that stays is known to have synced, or 0 while none drains.
+  Step GetStayingLogEnd() const;
 
  private:
   // Returns what an exit now would put at risk, or an empty string.
@@ -60,6 +65,7 @@ class Drainer {
   // Until then, a leader's handover may omit a file that this worker could not read.
   Time incomplete_report_end_ = Time::min();
   std::optional<Step> first_saved_step_;
+  Step staying_log_end_;                 // The highest in any Gossip.
   std::optional<Time> start_time_;       // Of this worker's drain.
   Step start_step_;                      // The last commit at that time.
   std::optional<Time> completion_time_;  // When it first had no remaining work.

@@ -110,6 +110,7 @@ void Node::Implementation::DispatchPacket(Packet packet, const SharedBytes& payl
         invalidations.MergeSuspicions(gossip.suspicions);
         sites.AddSites(gossip.absent_sites);
         finish.OnGossip(source, gossip);
+        drainer.OnGossip(gossip);
         ledger.OnPeerAgreedStep(source, gossip.agreed_step);
         overlay.OnMembershipDigest(source, gossip.membership_digest);
       },
@@ -264,7 +265,7 @@ void Node::Implementation::Reconcile() {
   shared_files.ReplicateFiles(ledger.GetAgreedStep());
   needs_reconcile |= std::pair(context.hosted_stages, context.standby_stages) != previous_stages;
   overlay.PublishGossip(ledger.GetAgreedStep(), invalidations.List(), invalidations.suspicions(),
-                        finish.GetEndRecord(), sites.ListAbsentSites());
+                        finish.GetEndRecord(), sites.ListAbsentSites(), drainer.GetStayingLogEnd());
   status.ExchangeStatus();
 }
 

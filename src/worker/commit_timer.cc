@@ -4,11 +4,13 @@
 #include <fstream>
 
 #include "base/error.h"
+#include "store/file_system.h"
 
 namespace farpipe {
 namespace {
 
 constexpr const char* kTimingName = "commit_timing";
+constexpr size_t kTimingSizeBytes = 128;
 // A commit is overdue after this many of the usual intervals, plus the margin.
 constexpr double kOverdueFactor = 3;
 constexpr double kOverdueMarginSeconds = 5;
@@ -25,14 +27,21 @@ std::optional<CommitTiming> ReadCommitTiming(const std::filesystem::path& state_
   return file && timing.tokens_per_commit > 0 ? std::optional(timing) : std::nullopt;
 }
 
-void WriteCommitTiming(const std::filesystem::path& state_directory, const CommitTiming& timing) {
-  const std::filesystem::path path = state_directory / kTimingName;
-  const std::string temporary_path = path.string() + ".tmp";
-  std::ofstream file(temporary_path);
-  file << fmt::format("{} {} {} {}\n", timing.step, timing.unix_seconds, timing.interval_seconds,
-                      timing.tokens_per_commit);
-  std::error_code error;
-  if (file.flush()) std::filesystem::rename(temporary_path, path, error);
+// It overwrites one sector, so only a new file needs a sync to survive a power loss.
+void WriteCommitTiming(const std::filesystem::path& state_directory,
+                       const CommitTiming& timing) try {
+  const std::string text = fmt::format("{} {} {} {}", timing.step, timing.unix_seconds,
+                                       timing.interval_seconds, timing.tokens_per_commit);
+  FileSystem& file_system = GetPosixFileSystem();
+  const std::unique_ptr<File> file =
+      file_system.OpenFile(state_directory / kTimingName, OpenMode::kWrite);
+  const bool is_new = file->GetSize() != kTimingSizeBytes;
+  file->Write(0, AsBytes(fmt::format("{:<{}}\n", text, kTimingSizeBytes - 1)));
+  if (!is_new) return;
+  file->Sync();
+  file_system.SyncDirectory(state_directory);
+} catch (const Error&) {
+  // An earlier timing is still true, and the store reports a failing disk.
 }
 
 bool MayHaveReachedStep(const CommitTiming& timing, int64_t step, int64_t tokens_per_step,

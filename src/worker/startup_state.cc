@@ -114,6 +114,24 @@ void SetResourceLimits(const WorkerOptions& options, NodeOptions& node) {
 
 namespace {
 
+// Whether an empty worker has the resources for a run without delayed microbatches. Only a new run
+// gets them by default, so the run that it joins may be such a run.
+bool FitsRunWithoutDelay(WorkerOptions options) try {
+  Config& config = options.config;
+  if (!config.history.empty() || !config.definition.HasPartialDelay() ||
+      config.given_settings.contains("training.delayed_microbatches") ||
+      HasStoredRun(options.state_directory)) {
+    return false;
+  }
+  config.definition.training.delayed_microbatches = 0;
+  NodeOptions node = CreateNodeOptions(options);
+  SetResourceLimits(options, node);
+  DiskCheck(options).CheckCapacity();
+  return true;
+} catch (const Error&) {
+  return false;
+}
+
 StartupState CreateStartupState(WorkerOptions& options, StartupRun run, bool is_dry_run) {
   options.config = std::move(run.config);
   StartupState state{.selector = std::move(run.selector),
@@ -158,9 +176,14 @@ StartupState CreateStartupState(WorkerOptions& options, StartupRun run, bool is_
   try {
     SetResourceLimits(options, state.node);
   } catch (const Error& error) {
-    // A worker that exited could not follow the fork that undoes this one.
-    if (config.history.empty()) throw;
-    state.fork_error = error.what();
+    if (!config.history.empty()) {
+      // A worker that exited could not follow the fork that undoes this one.
+      state.fork_error = error.what();
+    } else if (FitsRunWithoutDelay(options)) {
+      RefuseNewRun(error.what(), state.selector);
+    } else {
+      throw;
+    }
   }
   RunSelectorOptions& selector = state.selector;
   if (selector.is_history_damaged) GetPosixFileSystem().LockDirectory(options.state_directory);
@@ -188,8 +211,13 @@ StartupState CreateStartupState(WorkerOptions& options, StartupRun run, bool is_
   try {
     DiskCheck(options).CheckCapacity();
   } catch (const Error& error) {
-    if (!selector.has_stored_run) throw;
-    state.warnings.emplace_back(error.what());  // The node retries failed writes, and reports them.
+    if (selector.has_stored_run) {
+      state.warnings.emplace_back(error.what());  // The node retries and reports failed writes.
+    } else if (FitsRunWithoutDelay(options)) {
+      RefuseNewRun(error.what(), selector);
+    } else {
+      throw;
+    }
   }
   return state;
 }

@@ -374,7 +374,7 @@ TEST(ArchiveRetentionTest, AbandonedStepsExpireOnceTheForkHasAnArchivedSnapshot)
   };
   EXPECT_THAT(list_expired_steps(), IsEmpty());
   steps.insert({0, Step(3)});
-  EXPECT_THAT(list_expired_steps(), ElementsAre(2));
+  EXPECT_THAT(list_expired_steps(), IsEmpty());  // R611: an origin displaces no snapshot.
   steps.insert({1, Step(4)});
   EXPECT_THAT(list_expired_steps(), ElementsAre(2, 6));
 }

@@ -21,6 +21,7 @@ def list_training_losses(commits):
     (2, {"optimizer.learning_rate": 0.002}, 2),
     (2, {"optimizer.learning_rate": 0.05}, 0),
     (2, {"optimizer.name": "adamw", "optimizer.learning_rate": 0.002}, 0),
+    (3, {"optimizer.name": "adamw", "optimizer.learning_rate": 0.002}, 0),
     (2, {"training.microbatches": 3}, 0),
     (2, {"training.microbatches": 3, DELAYED_COUNT: 2}, 2),
     (2, {"training.update_delay": 1}, 0),

@@ -5,12 +5,15 @@ import fcntl
 import os
 import pathlib
 import shutil
+import signal
 import subprocess
 
 from fork_helpers import WorkerGroup, fork_directory, run_fork, train, train_commits
-from launched_run import ENDLESS_RUN, check_success, run_farpipe, wait_until
+from launched_run import (ENDLESS_RUN, TIMEOUT_SECONDS, check_success, create_workers, run_farpipe,
+                          wait_until)
 from run_layout import read_history
 from test_damaged_files import SMALLEST_MODEL
+from worker_cluster import FixedAddressGroup
 
 NFS_RULE = "flock / errno 1"
 NEW_RATE = {"optimizer.learning_rate": 0.01}
@@ -67,6 +70,32 @@ def test_a_failed_sync_of_the_inputs_is_repeated(run, faults):
     faults.set_rules(f"sync /inputs:inode: errno {errno.EIO}")
     result = train(run)
     assert result.returncode == 1 and "cannot sync" in result.stderr
+
+
+def test_export_syncs_the_parent_directories_that_it_creates(run, faults):
+    """M549."""
+    run.configure([], {**SMALLEST_MODEL, "training.steps": 2})
+    train_commits(run)
+    faults.set_rules(f"sync /outer:inode: errno {errno.EIO}")
+    result = run_farpipe("export", run.directory / "train",
+                         "--output", run.directory / "outer" / "inner" / "model")
+    assert result.returncode == 1 and "cannot fsync" in result.stderr
+
+
+def test_launch_syncs_the_parent_directories_that_it_creates(run, faults):
+    """M549."""
+    run.configure(create_workers([1]), {"model.layers_per_stage": [1], "training.steps": 2})
+    faults.set_rules(f"sync /outer:inode: errno {errno.EIO}")
+    result = run_farpipe("launch", run.config_path, "--output", run.directory / "outer" / "output")
+    assert result.returncode == 1 and "cannot fsync" in result.stderr
+
+
+def test_worker_syncs_its_commit_timing(run, faults):
+    """A610."""
+    faults.set_rules("sync commit_timing kill 0")
+    group = FixedAddressGroup(run, {**ENDLESS_RUN, "model.layers_per_stage": [1]}, names="a")
+    group.start("a", 0)
+    assert group.processes["a"].wait(TIMEOUT_SECONDS) == -signal.SIGKILL
 
 
 def test_states_are_saved_although_direct_writes_are_invalid(run, faults):

@@ -41,6 +41,13 @@ TEST(RecoveryStepTest, NoiseBetweenBatchesIsNotARise) {
   EXPECT_TRUE(HasRisenLoss(history, Step(700)));
 }
 
+// S612.
+TEST(RecoveryStepTest, ASnapshotWithAnEasyBatchDoesNotDisqualifyLaterOnes) {
+  LossHistory history;
+  for (int step = 1; step <= 1000; ++step) history.losses[Step(step)] = step % 2 == 0 ? 2 : 0.6;
+  EXPECT_EQ(FindRecoveryStep(history, {Step(501), Step(700), Step(900)}), Step(900));
+}
+
 TEST(RecoveryStepTest, AForkToOtherDataDoesNotHideAnEarlierRise) {
   LossHistory history = CreateDivergingLosses();
   history.data_changes = {Step(400)};

@@ -81,6 +81,26 @@ TEST_F(DrainTest, AStageOfFenmarkLosesNoStep) {
   ContinueWithReplacements([](const WorkerConfig& worker) { return worker.stage == 3; });
 }
 
+// M548.
+TEST_F(DrainTest, AWorkerThatStaysHasLoggedTheStepThatTheDrainNames) {
+  Scenario scenario = CreateFenmarkScenario(GetOracle());
+  scenario.config.runtime.commit_every = 25;
+  Cluster& cluster = StartCluster(scenario);
+  Machine& drained = *cluster.ListMachines().back();
+  const MachineList others =
+      cluster.ListMachines([&](const Machine& machine) { return &machine != &drained; });
+  for (Machine* machine : others) machine->disk_delay = 900ms;
+  cluster.DrainWorker(drained);
+  ASSERT_TRUE(cluster.RunUntil([&] { return drained.outcome.has_value(); }, 60s));
+  Step log_end;
+  for (const Machine* machine : others) {
+    log_end = std::max(log_end, cluster.checker().GetLogEnd(*machine));
+  }
+  EXPECT_GE(log_end, Step(3));
+  EXPECT_THAT(drained.outcome.value().message,
+              StartsWith(fmt::format("Drained after step {}.", log_end)));
+}
+
 TEST_F(DrainTest, ASiteOfFenmarkLosesNoStep) {
   for (const std::string site : {"east", "central", "west"}) {
     StartCluster(CreateFenmarkScenario(GetOracle()));

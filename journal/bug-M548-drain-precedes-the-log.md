@@ -1,0 +1,13 @@
+# M548: a drain named a step that no staying worker had logged
+
+**Found by** an independent model's test, with emulated power losses.
+
+**How it showed.** The staying workers had slow disks, and lost power just after "Drained after step 175". Without the drained disk, the run continued from step 150.
+
+**Cause.** The drain waited for the states on the staying disks, for its own log, and then for a fixed 300 ms.
+
+**Fix.** While a worker drains, each one's gossip has the end of a staying worker's synced log. The drain waits until that reaches its commit, and names no later step.
+
+**Cost.** A drain waits for one more sync of the fastest staying disk.
+
+**Test.** `DrainTest.AWorkerThatStaysHasLoggedTheStepThatTheDrainNames`.
