@@ -6,7 +6,7 @@
 
 **Cause.** The drain waited for the states on the staying disks, for its own log, and then for a fixed 300 ms.
 
-**Fix.** While a worker drains, each one's gossip has the end of a staying worker's synced log. The drain waits until that reaches its commit, and names no later step.
+**Fix.** While a worker drains, each one tells its neighbours the end of a staying worker's synced log (`DrainUpdate`). The drain waits until that reaches its commit, and names no later step.
 
 **Cost.** A drain waits for one more sync of the fastest staying disk.
 

@@ -62,9 +62,18 @@ bool Drainer::IsHandedOver(Stage stage) const {
          assignment->handed_over_step >= required_step;
 }
 
-Step Drainer::GetStayingLogEnd() const {
-  if (!overlay_.membership().HasDrainingWorker()) return Step(0);
-  return context_.is_draining ? staying_log_end_ : ledger_.GetDurableStep();
+void Drainer::PublishLogEnd() {
+  if (!overlay_.membership().HasDrainingWorker()) {
+    next_publication_time_ = Time::min();
+    return;
+  }
+  const Step log_end = context_.is_draining ? staying_log_end_ : ledger_.GetDurableStep();
+  if (std::exchange(published_log_end_, log_end) == log_end &&
+      context_.now < next_publication_time_) {
+    return;
+  }
+  next_publication_time_ = context_.now + kRefreshInterval;
+  for (const WorkerName& peer : overlay_.ListNeighbors()) overlay_.Send(peer, DrainUpdate{log_end});
 }
 
 bool Drainer::HasRecipient() const {

@@ -38,11 +38,11 @@ class Drainer {
   // Returns the outcome once this worker has drained, or its grace period has ended. A run that
   // `is_ending` saves nothing more.
   std::optional<NodeOutcome> UpdateDrain(bool is_ending);
-  void OnGossip(const Gossip& gossip) {
-    staying_log_end_ = std::max(staying_log_end_, gossip.staying_log_end);
+  void OnUpdate(const DrainUpdate& update) {
+    staying_log_end_ = std::max(staying_log_end_, update.staying_log_end);
   }
-  // The last commit that a worker that stays is known to have synced, or 0 while none drains.
-  Step GetStayingLogEnd() const;
+  // Sends a DrainUpdate if it has changed or is due again.
+  void PublishLogEnd();
 
  private:
   // Returns what an exit now would put at risk, or an empty string.
@@ -65,7 +65,9 @@ class Drainer {
   // Until then, a leader's handover may omit a file that this worker could not read.
   Time incomplete_report_end_ = Time::min();
   std::optional<Step> first_saved_step_;
-  Step staying_log_end_;                 // The highest in any Gossip.
+  Step staying_log_end_;  // The highest in any DrainUpdate.
+  Step published_log_end_;
+  Time next_publication_time_ = Time::min();
   std::optional<Time> start_time_;       // Of this worker's drain.
   Step start_step_;                      // The last commit at that time.
   std::optional<Time> completion_time_;  // When it first had no remaining work.

@@ -66,7 +66,7 @@ using Message =
                  DeltaRefusal, LinkCredit, JoinRequest, Referral, Bundle, StageTimes, StageShares,
                  HostingAssignment, PinUpdate, StopRequest, NetworkProbe, RunSummary, RelayedQuery,
                  RosterRequest, RosterUpdate, StoredStagesRequest, StoredStagesReply,
-                 FileListRequest, FileListBlock>;
+                 FileListRequest, FileListBlock, DrainUpdate>;
 
 template <typename... Types>
 bool HoldsAnyOf(const Message& message) {

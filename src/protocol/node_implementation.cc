@@ -110,7 +110,6 @@ void Node::Implementation::DispatchPacket(Packet packet, const SharedBytes& payl
         invalidations.MergeSuspicions(gossip.suspicions);
         sites.AddSites(gossip.absent_sites);
         finish.OnGossip(source, gossip);
-        drainer.OnGossip(gossip);
         ledger.OnPeerAgreedStep(source, gossip.agreed_step);
         overlay.OnMembershipDigest(source, gossip.membership_digest);
       },
@@ -126,6 +125,7 @@ void Node::Implementation::DispatchPacket(Packet packet, const SharedBytes& payl
       },
       [&](const RosterRequest& request) { status.OnRosterRequest(source, request); },
       [&](const RosterUpdate& update) { status.OnRosterUpdate(update); },
+      [&](const DrainUpdate& update) { drainer.OnUpdate(update); },
       [&](const PinUpdate& update) { pins.OnUpdate(source, update); },
       [&](const StoredStagesRequest& request) { policy_adopter.OnRequest(source, request); },
       [&](const StoredStagesReply& reply) { policy_adopter.OnReply(source, reply); },
@@ -257,6 +257,7 @@ void Node::Implementation::Reconcile() {
     reporter.PublishReports();
   }
   drainer.PlanLeaderlessHandovers();
+  drainer.PublishLogEnd();
   refusal_monitor.CheckRefusals(ledger.GetAgreedStep());
   policy_adopter.ApplyChange(status.roster());
   metadata.SaveChanges();
@@ -265,7 +266,7 @@ void Node::Implementation::Reconcile() {
   shared_files.ReplicateFiles(ledger.GetAgreedStep());
   needs_reconcile |= std::pair(context.hosted_stages, context.standby_stages) != previous_stages;
   overlay.PublishGossip(ledger.GetAgreedStep(), invalidations.List(), invalidations.suspicions(),
-                        finish.GetEndRecord(), sites.ListAbsentSites(), drainer.GetStayingLogEnd());
+                        finish.GetEndRecord(), sites.ListAbsentSites());
   status.ExchangeStatus();
 }
 

@@ -149,14 +149,13 @@ Time Overlay::UpdateSessions() {
 void Overlay::PublishGossip(Step agreed_step, const std::set<Invalidation>& invalidations,
                             const Suspicions& suspicions,
                             const std::optional<EndRecord>& end_record,
-                            const std::set<std::string>& absent_sites, Step staying_log_end) {
-  const bool has_changed =
-      gossip_.agreed_step != agreed_step || gossip_.invalidations != invalidations ||
-      gossip_.suspicions != suspicions || gossip_.end_record != end_record ||
-      gossip_.absent_sites != absent_sites || gossip_.staying_log_end != staying_log_end;
+                            const std::set<std::string>& absent_sites) {
+  const bool has_changed = gossip_.agreed_step != agreed_step ||
+                           gossip_.invalidations != invalidations ||
+                           gossip_.suspicions != suspicions || gossip_.end_record != end_record ||
+                           gossip_.absent_sites != absent_sites;
   gossip_ = {
-      membership_.GetDigest(), agreed_step, invalidations, end_record, suspicions, absent_sites,
-      staying_log_end};
+      membership_.GetDigest(), agreed_step, invalidations, end_record, suspicions, absent_sites};
   for (auto& [peer, next_time] : next_gossip_times_) {
     if (!has_changed && context_.now < next_time) continue;
     next_time = context_.now + kRefreshInterval;

@@ -76,8 +76,7 @@ class Overlay {
   void PublishGossip(Step agreed_step, const std::set<Invalidation>& invalidations,
                      const Suspicions& suspicions = {},
                      const std::optional<EndRecord>& end_record = {},
-                     const std::set<std::string>& absent_sites = {},
-                     Step staying_log_end = Step(0));
+                     const std::set<std::string>& absent_sites = {});
   // Call it after all that may send. Returns the time at which it has more to do.
   Time FlushBundles() { return router_.FlushBundles(); }
   // Serves the links first, because this worker's own chunks return credit by loopback.

@@ -59,9 +59,8 @@ struct Gossip {
   std::optional<EndRecord> end_record;  // Unset if it would be empty.
   Suspicions suspicions;
   std::set<std::string> absent_sites;  // See SiteTracker.
-  Step staying_log_end;                // See Drainer::GetStayingLogEnd.
   FARPIPE_MESSAGE(Gossip, membership_digest, agreed_step, invalidations, end_record, suspicions,
-                  absent_sites, staying_log_end)
+                  absent_sites)
 };
 
 // The record of a step on which all stages agree.

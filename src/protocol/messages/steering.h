@@ -15,6 +15,12 @@ struct PinUpdate {
   FARPIPE_MESSAGE(PinUpdate, pins)
 };
 
+// To each neighbour, while any worker drains.
+struct DrainUpdate {
+  Step staying_log_end;  // The last commit that a worker that stays is known to have synced.
+  FARPIPE_MESSAGE(DrainUpdate, staying_log_end)
+};
+
 // Asks which stages of `steps` the receiver stores. It then keeps them for kMessageLifetime.
 struct StoredStagesRequest {
   uint64_t id = 0;
