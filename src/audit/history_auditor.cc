@@ -9,6 +9,9 @@
 namespace farpipe {
 namespace {
 
+constexpr std::string_view kRefutationText =
+    "the difference derives from an excluded worker's results that the commit did not use";
+
 bool HasRequiredFields(const Event& event) {
   switch (event.kind) {
     case EventKind::kEncode:
@@ -27,7 +30,19 @@ bool HasRequiredFields(const Event& event) {
   }
 }
 
+// The forward and backward passes of a step share one version.
+ResultUsage::TaskKey GetCodecTask(const ResultUsage::TaskKey& message_task) {
+  const auto& [step, boundary, microbatch, kind] = message_task;
+  return {step, boundary, std::nullopt,
+          kind == MessageKind::kValidation ? MessageKind::kValidation : MessageKind::kActivation};
+}
+
 }  // namespace
+
+void HistoryAuditor::AddGap(const std::string& worker) {
+  log_ends_.erase(worker);
+  if (lineage_) lineage_->AddGap(worker);
+}
 
 void HistoryAuditor::AddEvent(const std::string& worker, const Event& event) {
   if (!HasRequiredFields(event)) {
@@ -36,6 +51,7 @@ void HistoryAuditor::AddEvent(const std::string& worker, const Event& event) {
   }
   AddEpoch(worker, event);
   if (usage_) usage_->AddEvent(worker, event);
+  if (lineage_) lineage_->AddEvent(worker, event);
   switch (event.kind) {
     case EventKind::kStart:
       log_ends_[worker] = event.step;
@@ -91,6 +107,13 @@ bool HistoryAuditor::IsRepeated(Step step, Digest epoch) const {
 bool HistoryAuditor::IsExcluded(const std::string& worker) const {
   const auto name = names_.find(worker);
   return name != names_.end() && excluded_names_.contains(name->second);
+}
+
+bool HistoryAuditor::LacksExcludedWorker() const {
+  std::set<std::string> missing_names = excluded_names_;
+  missing_names.erase("");  // Of an invalidation that excludes nobody.
+  for (const auto& [worker, name] : names_) missing_names.erase(name);
+  return !missing_names.empty();
 }
 
 void HistoryAuditor::AddContribution(const std::string& worker, const Event& event) {
@@ -166,11 +189,7 @@ void HistoryAuditor::AddMessage(const std::string& worker, const Event& event) {
                              message.worker, worker, event.digest->ToHex());
   }
   AddResult(task, event.epoch, {worker, *event.digest}, "a message");
-  // The forward and backward passes of a step share one version.
-  const bool is_validation = event.message_kind == MessageKind::kValidation;
-  AddResult({event.step, event.stage, std::nullopt,
-             is_validation ? MessageKind::kValidation : MessageKind::kActivation},
-            event.epoch, {worker, *event.codec_digest}, "the codec version");
+  AddResult(GetCodecTask(task), event.epoch, {worker, *event.codec_digest}, "the codec version");
 }
 
 void HistoryAuditor::CheckParts(const std::string& worker, const Event& event) {
@@ -199,7 +218,7 @@ void HistoryAuditor::AddResult(const TaskKey& task, Digest epoch, const Observat
   const std::string text =
       fmt::format("{} and {} disagree on {} in step {} of stage {}", first.worker,
                   observation.worker, description, step, std::get<Stage>(task));
-  if (usage_ && std::get<std::optional<Microbatch>>(task)) {
+  if (usage_) {
     conflicts_.try_emplace({task, epoch}, text);
   } else {
     divergences_.try_emplace({step, epoch}, text);
@@ -231,6 +250,8 @@ void HistoryAuditor::CheckStates(const std::vector<CommitRecord>& commits,
       };
       if (std::any_of(state.origins.begin(), state.origins.end(), is_void)) {
         findings_.notes.Add("{}; an audit discarded it", description);
+      } else if (lineage_ && lineage_->IsRefuted({step, stage, {}, {}}, digest)) {
+        findings_.notes.Add("{}; {}", description, kRefutationText);
       } else {
         findings_.violations.Add("divergence: {}{}", description,
                                  DescribeCause(step, state.origins.begin()->epoch));
@@ -239,26 +260,60 @@ void HistoryAuditor::CheckStates(const std::vector<CommitRecord>& commits,
   }
 }
 
-void HistoryAuditor::CheckDivergences(Step last_step) {
+void HistoryAuditor::ResolveConflicts() {
+  std::set<std::pair<Step, Digest>> refuted_steps;  // By epoch. Each gets one note.
+  std::map<TaskKey, Digest> used_digests;
+  std::map<TaskKey, std::set<Digest>> codec_digests;
   for (const auto& [key, description] : conflicts_) {
     const auto& [task, epoch] = key;
-    if (const auto worker = usage_->FindUnusedDissenter(
-            task, epoch, std::bind_front(&HistoryAuditor::IsExcluded, this))) {
+    const Step step = std::get<Step>(task);
+    if (!std::get<std::optional<Microbatch>>(task)) {
+      codec_digests.try_emplace(task);
+    } else if (lineage_->CountUnrefutedResults(task) <= 1) {
+      if (!refuted_steps.emplace(step, epoch).second) continue;
+      findings_.notes.Add("{}; {}{}", description, kRefutationText, DescribeCause(step, epoch));
+    } else if (const auto dissent = usage_->FindUnusedDissenter(
+                   task, epoch, std::bind_front(&HistoryAuditor::IsExcluded, this))) {
+      used_digests[task] = dissent->used_digest;
       findings_.notes.Add(
           "{}, so one of them is faulty; no commit used the result of {}. To find out which one, "
           "compare the digest of that step with that of `farpipe train`",
-          description, *worker);
+          description, dissent->worker);
+    } else {
+      divergences_.try_emplace({step, epoch}, description);
+    }
+  }
+  // A codec version reaches a commit only through its messages.
+  for (const auto& [digest, message] : messages_) {
+    const auto versions = codec_digests.find(GetCodecTask(message.task));
+    const auto used = used_digests.find(message.task);
+    if (versions != codec_digests.end() && !lineage_->IsRefuted(message.task, digest) &&
+        (used == used_digests.end() || used->second == digest)) {
+      versions->second.insert(message.codec_digest);
+    }
+  }
+  for (const auto& [key, description] : conflicts_) {
+    const auto& [task, epoch] = key;
+    if (!codec_digests.contains(task)) continue;
+    if (codec_digests.at(task).size() == 1) {
+      findings_.notes.Add("{}; the commit used the messages of only one version", description);
     } else {
       divergences_.try_emplace({std::get<Step>(task), epoch}, description);
     }
   }
+}
+
+void HistoryAuditor::CheckDivergences(Step last_step) {
+  ResolveConflicts();
   for (const auto& [key, description] : divergences_) {
     const auto& [step, epoch] = key;
     if (step > last_step || IsRepeated(step, epoch)) {
       findings_.notes.Add("{}; that work was discarded", description);
     } else {
-      findings_.violations.Add("divergence: {}, yet the step was committed{}", description,
-                               DescribeCause(step, epoch));
+      findings_.violations.Add(
+          "divergence: {}, yet the step was committed{}. The logs cannot tell which result is "
+          "right; compare the digest of that step with that of `farpipe train`",
+          description, DescribeCause(step, epoch));
     }
   }
 }
@@ -280,6 +335,10 @@ AuditCoverage HistoryAuditor::Finish(const std::vector<CommitRecord>& commits) {
     }
   }
   AuditCoverage coverage{.refusal_count = refusal_count_};
+  if (lineage_) {
+    lineage_->Evaluate(commits,
+                       {std::bind_front(&HistoryAuditor::IsExcluded, this), LacksExcludedWorker()});
+  }
   CheckStates(commits, coverage);
   CheckDivergences(last_step);
   for (const auto& [digest, message] : messages_) {

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "audit/findings.h"
+#include "audit/result_lineage.h"
 #include "audit/result_usage.h"
 #include "stage/state_info.h"
 #include "store/event.h"
@@ -35,13 +36,16 @@ class HistoryAuditor {
   // The run is a fork at `step`. Call it before adding events.
   void SetForkStep(Step step) { fork_step_ = step; }
   // Makes a note of a divergent result that no commit used. Call it before adding events.
-  void AcceptUnusedResults() { usage_.emplace(); }
+  void AcceptUnusedResults() {
+    usage_.emplace();
+    lineage_.emplace();
+  }
   // Sets the name by which invalidations refer to `worker`. A start event replaces it.
   void SetName(const std::string& worker, std::string name) { names_[worker] = std::move(name); }
   // Each worker's events come in order.
   void AddEvent(const std::string& worker, const Event& event);
   // Events of `worker` are missing before its next one.
-  void AddGap(const std::string& worker) { log_ends_.erase(worker); }
+  void AddGap(const std::string& worker);
   // Checks a state that `worker` holds, as if it had logged a save.
   void AddCheckpoint(const std::string& worker, const StateInfo& info);
 
@@ -93,6 +97,10 @@ class HistoryAuditor {
   bool IsExcluded(const std::string& worker) const;
   // Returns a clause that names an excluded worker that contributed to `epoch` up to `step`, or "".
   std::string DescribeCause(Step step, Digest epoch) const;
+  // Whether the events of an excluded worker are missing.
+  bool LacksExcludedWorker() const;
+  // Moves the conflicts that may have affected a commit to `divergences_`.
+  void ResolveConflicts();
   void CheckDivergences(Step last_step);
   void CheckStates(const std::vector<CommitRecord>& commits, AuditCoverage& coverage);
 
@@ -106,7 +114,8 @@ class HistoryAuditor {
   std::map<std::pair<TaskKey, Digest>, Observation> results_;   // By epoch.
   std::map<std::pair<Step, Digest>, std::string> divergences_;  // The first of each step and epoch.
   std::optional<ResultUsage> usage_;
-  std::map<std::pair<TaskKey, Digest>, std::string> conflicts_;  // Those that `usage_` decides.
+  std::optional<ResultLineage> lineage_;
+  std::map<std::pair<TaskKey, Digest>, std::string> conflicts_;  // Those that these two decide.
   std::map<Step, std::set<Digest>> work_epochs_;
   std::map<Origin, Step> first_contribution_steps_;
   std::map<std::string, Digest> current_epochs_;  // By worker.

@@ -39,7 +39,7 @@ bool ResultUsage::MayBeUsed(const TaskKey& task, Digest epoch, const Result& res
          });
 }
 
-std::optional<std::string> ResultUsage::FindUnusedDissenter(
+std::optional<ResultUsage::Dissent> ResultUsage::FindUnusedDissenter(
     const TaskKey& task, Digest epoch,
     const std::function<bool(const std::string&)>& is_excluded) const {
   const std::vector<Result>& results = results_.at({task, epoch});
@@ -61,7 +61,7 @@ std::optional<std::string> ResultUsage::FindUnusedDissenter(
       std::ranges::any_of(authors, is_excluded)) {
     return std::nullopt;
   }
-  return *dissenters.begin();
+  return Dissent{*dissenters.begin(), *used_digests.begin()};
 }
 
 }  // namespace farpipe

@@ -16,13 +16,17 @@ class ResultUsage {
  public:
   // A gradient has no message kind, and a codec version has no microbatch.
   using TaskKey = std::tuple<Step, Stage, std::optional<Microbatch>, std::optional<MessageKind>>;
+  struct Dissent {
+    std::string worker;
+    Digest used_digest;  // Of the result that it contradicts.
+  };
 
   // Each worker's events come in order, and have the fields of their kind.
   void AddEvent(const std::string& worker, const Event& event);
 
   // Returns the worker whose result of `task` is the only one that differs, if the step did not use
   // it. Returns nothing if the step used a result of an excluded worker.
-  std::optional<std::string> FindUnusedDissenter(
+  std::optional<Dissent> FindUnusedDissenter(
       const TaskKey& task, Digest epoch,
       const std::function<bool(const std::string&)>& is_excluded) const;
 

@@ -13,7 +13,7 @@ std::optional<MessageTrace> TraceInput(const StageInput& input) {
 }
 
 void RecordMessageEvent(const Context& context, EventKind kind, const ObjectKey& key,
-                        const std::optional<MessageTrace>& trace) {
+                        const std::optional<MessageTrace>& trace, std::string detail) {
   if (!trace) return;
   MessageKind message_kind = MessageKind::kActivation;
   if (key.kind == ObjectKind::kGradient) message_kind = MessageKind::kGradient;
@@ -24,7 +24,8 @@ void RecordMessageEvent(const Context& context, EventKind kind, const ObjectKey&
                        .microbatch = key.microbatch,
                        .message_kind = message_kind,
                        .digest = trace->digest,
-                       .codec_digest = trace->codec_digest});
+                       .codec_digest = trace->codec_digest,
+                       .detail = std::move(detail)});
 }
 
 void AddRequest(ObjectSources& requests, const ObjectKey& key, const WorkerName& source) {

@@ -40,7 +40,7 @@ std::optional<MessageTrace> TraceMessage(const SharedBytes& message);
 std::optional<MessageTrace> TraceInput(const StageInput& input);
 // Records the encoding or decoding of the message `key`, if there is one.
 void RecordMessageEvent(const Context& context, EventKind kind, const ObjectKey& key,
-                        const std::optional<MessageTrace>& trace);
+                        const std::optional<MessageTrace>& trace, std::string detail = "");
 // Requests `key` from `source`, if the source is known.
 void AddRequest(ObjectSources& requests, const ObjectKey& key, const WorkerName& source);
 

@@ -80,6 +80,7 @@ void StateChain::AddUpdatedState(const StatePtr& state, const UpdateSources& sou
   for (const auto& [key, bytes] : sources.total) {
     if (key.shard.HasScalars()) event.parts.push_back(key.microbatches);
   }
+  event.detail = MergeProvenances(sources.total).gradients_digest.ToHex();
   context_.node.RecordEvent(std::move(event));
   Add(state, std::move(inputs));
 }

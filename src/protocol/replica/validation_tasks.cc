@@ -156,7 +156,8 @@ std::optional<ComputeJob> ValidationTasks::CreateJob(const StatePtr& state) {
       messages_.erase(input_key);
       AddResult(input_key.microbatch, loss, digests);
       if (!output.empty()) AddOutput(output_key, output);
-      RecordMessageEvent(context_.node, EventKind::kDecode, input_key, decoded);
+      RecordMessageEvent(context_.node, EventKind::kDecode, input_key, decoded,
+                         context_.IsLastStage() ? std::to_string(loss.loss_sum) : "");
       RecordMessageEvent(context_.node, EventKind::kEncode, output_key, encoded);
     };
   };
