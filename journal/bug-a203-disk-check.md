@@ -38,9 +38,9 @@ or 48.1 GiB instead of 65.6. The other stages' final step arrives when the takeo
 
 On 7eb7dd26, `DiskUsageTest` once measured 32 states against an estimate of 27, after the loss of a site. On 2c0cdc0e, 15 seeds gave 21 to 26.
 That worker had taken over two stages. It held the three steps that a takeover saves and an older step too, probably the mirrored one, where the estimate counts only one or the other.
-It also held four copies of a fourth stage. Neither is fixed: one more step in the estimate would exceed 1.3 times the usual peak.
+It also held four copies of a fourth stage. Both are counted since [A291](bug-A291-disk-check-after-a-takeover.md), which has the present figures.
 
-## Behaviour in 0.4.0
+## Behaviour before A291
 
 A worker stores the checkpoints of three stages: its own, and those that it hosts, stands by for or copies. For each it needs room for:
 

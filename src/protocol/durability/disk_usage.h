@@ -18,10 +18,16 @@ class DiskUsageModel {
   uint64_t EstimatePeakBytes(uint64_t stored_bytes) const;
 
  private:
+  // A worker that hosts as many stages as `stored_bytes` allows may hold the mirrors of as many
+  // others as it had room for before. Returns the sum of their state sizes.
+  uint64_t SumEarlierMirrorBytes(uint64_t stored_bytes) const;
+
   // The most steps that a worker holds of a stored stage, before and after the final commit.
   int64_t running_step_count_;
   int64_t final_step_count_;
+  int64_t mirror_step_count_;  // Of a stage that it mirrored before a takeover, without origins.
   int64_t origin_count_;
+  std::vector<uint64_t> state_sizes_bytes_;  // Descending.
   uint64_t total_bytes_;
 };
 

@@ -42,8 +42,8 @@ int64_t EstimatePeakStateCount(const RetentionPolicy& policy, const RuntimeSetti
 
 // Returns the most checkpoint files of any worker, partial ones included.
 int64_t MeasurePeakStateCount(const Scenario& scenario, const Oracle& oracle,
-                              std::optional<Step> site_loss_step) {
-  Cluster cluster(scenario, oracle, 1);
+                              std::optional<Step> site_loss_step, uint64_t seed = 1) {
+  Cluster cluster(scenario, oracle, seed);
   int64_t peak_count = 0;
   cluster.SetEventListener([&](const Machine& machine, const Event& event) {
     if (event.kind != EventKind::kSave) return;
@@ -72,9 +72,17 @@ TEST(DiskUsageTest, TheEstimateCoversTheSimulatedPeakAndIsAtMost30PercentAbove) 
   lagging_mirror.costs.get_object_bytes = [](const ObjectKey& key) {
     return key.kind == ObjectKind::kState ? 500e6 : 250e3;
   };
-  const std::vector<int64_t> peak_counts = {MeasurePeakStateCount(scenario, oracle, std::nullopt),
-                                            MeasurePeakStateCount(lagging_mirror, oracle, {}),
-                                            MeasurePeakStateCount(scenario, oracle, Step(70))};
+  std::vector<int64_t> peak_counts = {MeasurePeakStateCount(scenario, oracle, std::nullopt),
+                                      MeasurePeakStateCount(lagging_mirror, oracle, {}),
+                                      MeasurePeakStateCount(scenario, oracle, Step(70))};
+  // The worst placement: the workers that mirror stage 0 must take over both lost stages.
+  Scenario double_takeover = scenario;
+  double_takeover.max_stage_counts["s0a"] = double_takeover.max_stage_counts["s0b"] = 1;
+  for (const Step site_loss_step : {Step(65), Step(70)}) {
+    for (const uint64_t seed : {1, 2}) {
+      peak_counts.push_back(MeasurePeakStateCount(double_takeover, oracle, site_loss_step, seed));
+    }
+  }
   const RuntimeSettings& settings = scenario.config.runtime;
   const int64_t estimated_count =
       EstimatePeakStateCount(CreateRetentionPolicy(settings, *oracle.definition), settings);
@@ -88,7 +96,7 @@ TEST(DiskUsageTest, CountsOnlyTheStepsThatThePolicyAllows) {
   RuntimeSettings fixed_stages;
   fixed_stages.rebalance_delay_ms = 0;
   RetentionPolicy policy{10, 2, 100, 4, 0, Step(400)};
-  EXPECT_EQ(EstimatePeakStateCount(policy, {}, 8), 3 * 9);
+  EXPECT_EQ(EstimatePeakStateCount(policy, {}, 8), 3 * 10 + 2 * 5);
   EXPECT_EQ(EstimatePeakStateCount(policy, fixed_stages, 8), 3 * 6 + 5);
   policy.final_step = Step(1000);  // A lagging mirror keeps two expired snapshots.
   EXPECT_EQ(EstimatePeakStateCount(policy, fixed_stages, 3), 3 * 9);
