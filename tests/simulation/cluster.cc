@@ -174,7 +174,7 @@ void Cluster::DamageFile(Machine& machine) {
   // With every record of its forks damaged, a worker asks its operator for help.
   if (!ReadRecordedRun(machine)) return ReplaceDisk(machine, {});
   if (path.ends_with(".log") && content.size() == offset && machine.disk_run_index)
-    runs_[*machine.disk_run_index].checker->RecordLogTruncation(machine);
+    runs_[*machine.disk_run_index].checker->RecordLogTruncation(machine, path);
   CheckReplacedDisk(machine);
 }
 

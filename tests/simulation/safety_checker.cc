@@ -185,12 +185,17 @@ void SafetyChecker::RecordLogDamage(Machine& machine) {
 
 // A power loss can revert the removal of commits/pending. A start then restores the last records
 // that the truncation has removed, and leaves a gap before them.
-void SafetyChecker::RecordLogTruncation(Machine& machine) {
+void SafetyChecker::RecordLogTruncation(Machine& machine, const std::filesystem::path& path) {
   const DurableContents* earlier_contents = FindOrNull(disks_, machine.worker.name);
   if (earlier_contents == nullptr) return;
+  const Step segment_start(std::stoll(path.stem()));
+  const Step last_step =
+      std::min(earlier_contents->log_end, segment_start + CommitLog::kStepsPerSegment - 1);
   DurableContents contents;
-  for (Step step = ReadDurableLog(machine, contents) + 1; step <= earlier_contents->log_end; ++step)
+  for (Step step = std::max(ReadDurableLog(machine, contents) + 1, segment_start);
+       step <= last_step; ++step) {
     damaged_record_steps_.insert(step);
+  }
 }
 
 void SafetyChecker::OnDiskReplaced(Machine& machine) {

@@ -32,8 +32,8 @@ class SafetyChecker {
   void OnDiskReplaced(Machine& machine);
   // Allows logs to lack the records that are missing on this disk after a fault.
   void RecordLogDamage(Machine& machine);
-  // The same for the records that a fault has just cut off the end of this disk's log.
-  void RecordLogTruncation(Machine& machine);
+  // The same for the records that a fault has just cut off the end of the log segment at `path`.
+  void RecordLogTruncation(Machine& machine, const std::filesystem::path& path);
   // Call when the worker exits because the run is finished.
   void OnFinished(const Machine& machine);
   // Call when the faulty worker is killed. Only in the uncommitted steps to which it has
