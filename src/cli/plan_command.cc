@@ -156,12 +156,12 @@ void RunPlan(const PlanOptions& options) {
   const Config given = options.config.Read();
   Config config = CompleteConfigWithOptionalData(given);
   if (options.predicts_only) ValidateCluster(config);
-  for (const std::string& note : AddUnlistedLinks(config.cluster)) {
+  Hardware hardware = options.hardware;
+  for (const std::string& note : AddUnlistedLinks(config.cluster, hardware)) {
     LogToStderr("farpipe: note: {}", note);
   }
   if (!options.output_path.empty()) CheckPathEncoding(config.data);
   SelectVerifiedIsa();
-  Hardware hardware = options.hardware;
   hardware.busy_core_count = CountBusyCores(config);
   for (const WorkerConfig& worker : config.cluster.workers) {
     hardware.worker_thread_count = std::max(hardware.worker_thread_count, worker.threads);
@@ -190,7 +190,9 @@ void RunPlan(const PlanOptions& options) {
     fmt::print("{}:\n{}", options.predicts_only ? "As configured" : "Proposal", FormatPlan(plan));
   }
   if (options.output_path.empty()) return;
-  WriteTextFile(options.output_path, FormatProposal(given, config, has_proposed_ratios));
+  const std::string comments = DescribeInferredLinks(config.cluster, hardware);
+  config.cluster.links = SelectListedLinks(config.cluster.links, hardware);
+  WriteTextFile(options.output_path, FormatProposal(given, config, has_proposed_ratios) + comments);
 }
 
 }  // namespace

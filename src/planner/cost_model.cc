@@ -24,6 +24,12 @@ BoundarySettings GetExplicitSettings(const BoundaryLayout& boundary) {
 
 }  // namespace
 
+std::vector<LinkConfig> SelectListedLinks(std::vector<LinkConfig> links, const Hardware& hardware) {
+  std::erase_if(
+      links, [&](const LinkConfig& link) { return hardware.inferred_links.contains(link.sites); });
+  return links;
+}
+
 int CountBusyCores(const Config& config) {
   double core_count = 0;
   for (const WorkerConfig& worker : config.cluster.workers) {

@@ -22,6 +22,8 @@ struct Hardware {
   double disk_megabytes_per_second = 1000;
   size_t memory_mib = 0;      // Of each machine; 0 for no limit.
   MemoryModel worker_memory;  // PredictRun derives it from `memory_mib`.
+  // The sites of the links in `cluster.links` that only `plan` knows. See AddUnlistedLinks.
+  std::set<std::vector<std::string>> inferred_links;
   // CPU time outside the tasks; see simulation::ProtocolCosts. journal/simulated-cpu-time.md has
   // the measurements.
   double network_cpu_ms_per_megabyte = 2.5;
@@ -31,6 +33,9 @@ struct Hardware {
   double speed_variation =
       0.35;  // Every few seconds a speed changes, by up to this part of its mean.
 };
+
+// Returns the `links` that the workers' configuration has. Only these get gateways and relays.
+std::vector<LinkConfig> SelectListedLinks(std::vector<LinkConfig> links, const Hardware& hardware);
 
 // Returns the number of cores that `launch` would keep busy.
 int CountBusyCores(const Config& config);

@@ -46,7 +46,7 @@ LinksBySites FindFastestPaths(LinksBySites paths) {
 
 }  // namespace
 
-std::vector<std::string> AddUnlistedLinks(ClusterConfig& cluster) {
+std::vector<std::string> AddUnlistedLinks(ClusterConfig& cluster, Hardware& hardware) {
   std::set<std::string> sites;
   for (const WorkerConfig& worker : cluster.workers) sites.insert(worker.site);
   if (sites.size() < 2) return {};
@@ -69,6 +69,7 @@ std::vector<std::string> AddUnlistedLinks(ClusterConfig& cluster) {
             first, last, fmt::join(ListLinkedSites(links), ", "));
       }
       cluster.links.push_back(path->second);
+      hardware.inferred_links.insert(path->second.sites);
       notes.push_back(fmt::format(
           "cluster.links has no link between {} and {}, so the prediction takes the {} Mbit/s and "
           "{} ms of their fastest path",
@@ -76,6 +77,18 @@ std::vector<std::string> AddUnlistedLinks(ClusterConfig& cluster) {
     }
   }
   return notes;
+}
+
+std::string DescribeInferredLinks(const ClusterConfig& cluster, const Hardware& hardware) {
+  std::string text;
+  for (const LinkConfig& link : cluster.links) {
+    if (!hardware.inferred_links.contains(link.sites)) continue;
+    text += fmt::format(
+        "# The prediction assumed {} Mbit/s and {} ms between {:?} and {:?}. Measure that link, "
+        "and add it to cluster.links.\n",
+        link.mbit_per_second, link.round_trip_ms, link.sites[0], link.sites[1]);
+  }
+  return text;
 }
 
 }  // namespace farpipe

@@ -185,9 +185,11 @@ class PlacementSearch {
   // Two other sites compute, and the workers of `relay_site` relay a part of their messages.
   void EvaluateRelaySite(const std::string& relay_site) {
     relay_site_ = relay_site;
-    for (const LinkConfig& link : input_.cluster.links) {
-      if (!FindDetourPart(input_.cluster.links, ScaleThresholds().min_direct_mbit_per_second,
-                          link.sites[0], relay_site, link.sites[1])) {
+    const std::vector<LinkConfig> links =
+        SelectListedLinks(input_.cluster.links, cost_model_.hardware());
+    for (const LinkConfig& link : links) {
+      if (!FindDetourPart(links, ScaleThresholds().min_direct_mbit_per_second, link.sites[0],
+                          relay_site, link.sites[1])) {
         continue;
       }
       EvaluateSiteOrder(link.sites, {});

@@ -27,8 +27,9 @@ std::vector<StageTraffic> ListTraffic(const RunDefinition& definition,
 
 // `workers` is sorted by site.
 StepModel CreateModel(const Config& config, const std::vector<WorkerConfig>& workers,
-                      const std::vector<StageProfile>& profiles, const MemoryModel& memory,
+                      const std::vector<StageProfile>& profiles, const Hardware& hardware,
                       double lan_bytes_per_second) {
+  const MemoryModel& memory = hardware.worker_memory;
   StepModel model{CreateClusterModel(config.definition, config.runtime),
                   ListTraffic(config.definition, profiles), GetLinkProperties(config.cluster.links),
                   config.definition.training.GetMaxDelay() == 0};
@@ -46,7 +47,8 @@ StepModel CreateModel(const Config& config, const std::vector<WorkerConfig>& wor
       cluster.workers.back().max_stage_count = entry->second.max_stage_count;
     }
   }
-  PlanDetours(config.cluster.links, ScaleThresholds().min_direct_mbit_per_second, cluster);
+  PlanDetours(SelectListedLinks(config.cluster.links, hardware),
+              ScaleThresholds().min_direct_mbit_per_second, cluster);
   for (const SiteRange& source : ListSites(cluster)) {
     for (const SiteRange& destination : ListSites(cluster)) {
       if (source.name == destination.name) continue;
@@ -138,8 +140,7 @@ StepEstimate EstimateStep(const Config& config, const std::vector<StageProfile>&
            std::tie(right.site, right.stage, right.name);
   });
   const double lan_bytes_per_second = hardware.lan_mbit_per_second * 1e6 / 8;
-  const StepModel model =
-      CreateModel(config, workers, profiles, hardware.worker_memory, lan_bytes_per_second);
+  const StepModel model = CreateModel(config, workers, profiles, hardware, lan_bytes_per_second);
   const ModeledStep step = ModelStep(model, config.runtime.rebalance_delay_ms > 0);
   const Hosting& hosting = step.hosting;
   StepEstimate estimate{step.seconds, step.link_bytes};

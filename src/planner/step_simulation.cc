@@ -280,6 +280,7 @@ std::unique_ptr<StepSimulation> CreateSimulation(const Config& config,
   scenario.adjust_options =
       [&hardware, token_count = config.definition.GetTokensPerMicrobatch()](NodeOptions& options) {
         options.modeled_token_count = token_count;
+        options.links = SelectListedLinks(options.links, hardware);
         const auto entry = hardware.worker_memory.find(options.name);
         if (entry == hardware.worker_memory.end()) return;
         options.memory_bytes = entry->second.buffer_bytes;

@@ -221,12 +221,18 @@ def test_plan_gives_an_unlisted_link_the_rate_of_its_path(run):
     rates = {("east", "west"): 1, ("central", "west"): 5}
     result = check_success(predict_run(run, rates))
     assert "no link between central and east" in result.stderr
-    expected = check_success(predict_run(run, {**rates, ("central", "east"): 1}))
-    assert json.loads(result.stdout) == json.loads(expected.stdout)
+    plan = json.loads(result.stdout)
+    for link in [plan["links"]["central->east"], plan["links"]["east->central"]]:
+        assert 8e-6 * link["bytes_per_step"] / link["busy_seconds"] == pytest.approx(1)
+    faster = check_success(predict_run(run, {**rates, ("east", "west"): 5}))
+    assert json.loads(faster.stdout)["step_seconds"] < plan["step_seconds"]
 
 
 def test_verify_accepts_a_complete_sum_that_no_commit_used(run):
-    """The added events are those of a faulty replica that died before it sent its sum."""
+    """The added events are those of a faulty replica that died before it sent its sum.
+
+    Nobody was excluded, so a run whose committed sum was the wrong one has the same events.
+    """
     run.launch_and_check(create_workers([1, 1, 1]), FIXED_STAGES)
     additions = [event for event in run.read_events("s1a", "add") if event["step"] == 5]
     additions[-1]["digest"] = "1" * 32
