@@ -9,7 +9,12 @@ Returning once the search budget is spent would not suffice, because candidates 
 
 **Cost.** With more sites, the enumeration tries only some of the assignments. The local search that follows is unchanged.
 
-**Limit.** For 80 machines in 40 sites, `plan` now ends after 133 s of CPU time: about 35 s in the search, and the rest in the simulation.
-The script that found the bug allows 180 s, and still exceeded that on overloaded cores.
+## The order of standby sites
 
-**Test.** `PlacementSearchTest.EndsWithManySites`.
+For 80 machines in 40 sites, `plan` still took 391 s of CPU time on loaded cores. The guess had been that simulating 80 workers simply costs that much. A profile showed
+four fifths of it in `FindMaxExchangeSeconds`, which searched all exchanges for each pair of sites, for each comparison of two sites: the fifth power of the sites. A real coordinator runs the same code in its event loop.
+
+`ExchangeMatrix` now indexes them once, which leaves the third power, in additions. The search for a detour also rejects a fast link or a busy site before it looks up the other links.
+That `plan` now takes PLANSECONDS s on the same cores, and prints the same proposal. Most of the rest is the two simulations.
+
+**Tests.** `PlacementSearchTest.EndsWithManySites` and `StandbyChoicesTest.OrdersHundredsOfSitesByTheirExchanges`.

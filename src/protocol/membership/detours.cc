@@ -24,12 +24,10 @@ std::optional<double> FindDetourPart(std::span<const LinkConfig> links, double s
                                      const std::string& site, const std::string& relay_site,
                                      const std::string& other_site) {
   const std::optional<double> direct_rate = FindRate(links, site, other_site);
+  if (!direct_rate || *direct_rate >= slow_mbit_per_second) return std::nullopt;
   const std::optional<double> rate =
       std::min(FindRate(links, site, relay_site), FindRate(links, relay_site, other_site));
-  if (!direct_rate || !rate || *direct_rate >= slow_mbit_per_second ||
-      *rate < kMinRateRatio * *direct_rate) {
-    return std::nullopt;
-  }
+  if (!rate || *rate < kMinRateRatio * *direct_rate) return std::nullopt;
   return *rate / (*rate + *direct_rate);
 }
 
@@ -61,10 +59,11 @@ std::string Detours::SelectRelaySite(const std::string& site) {
   for (const LinkConfig& link : options.links) {
     if (!ContainsValue(link.sites, options.site)) continue;
     const std::string& relay_site = link.sites[link.sites[0] == options.site ? 1 : 0];
+    if (!IsIdle(relay_site)) continue;
     const std::optional<double> part =
         FindDetourPart(options.links, options.thresholds.min_direct_mbit_per_second, options.site,
                        relay_site, site);
-    if (!part || !IsIdle(relay_site)) continue;
+    if (!part) continue;
     if (IsMeasuredSlow(relay_site, site)) {
       retry_times_[{relay_site, site}] = context_.now + kRetryInterval;
     }

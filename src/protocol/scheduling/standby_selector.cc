@@ -33,22 +33,49 @@ constexpr double kMaxRetryLossPart = 0.04;
 // Of a microbatch's work: the forward and the backward task, for which the next stage waits.
 constexpr double kSerialWorkPart = 2.0 / 3;
 
-// Two sites that have exchanged nothing directly are taken to be as slow as the slowest that have.
-double FindMaxExchangeSeconds(const StageGroup& group,
-                              const std::vector<ExchangeSeconds>& exchanges,
-                              const std::string& first, const std::string& second) {
-  if (first == second) return 0;
-  const ExchangeSeconds::key_type sites = std::minmax(first, second);
-  std::optional<double> seconds;
-  double max_seconds = 0;
-  for (const int stage : group.stages) {
-    for (const auto& [other_sites, other_seconds] : exchanges[stage]) {
-      max_seconds = std::max(max_seconds, other_seconds);
-      if (other_sites == sites) seconds = std::max(seconds.value_or(0), other_seconds);
+// The slowest exchange of any stage of a group between each pair of its sites.
+class ExchangeMatrix {
+ public:
+  ExchangeMatrix(const StageGroup& group, const std::vector<ExchangeSeconds>& exchanges)
+      : sites_(group.sites.begin(), group.sites.end()), seconds_(sites_.size() * sites_.size()) {
+    for (const int stage : group.stages) {
+      for (const auto& [sites, seconds] : exchanges[stage]) {
+        max_seconds_ = std::max(max_seconds_, seconds);
+        if (!group.sites.contains(sites.first) || !group.sites.contains(sites.second)) continue;
+        std::optional<double>& entry =
+            seconds_[FindIndex(sites.first) * sites_.size() + FindIndex(sites.second)];
+        entry = std::max(entry.value_or(0), seconds);
+      }
     }
   }
-  return seconds.value_or(max_seconds);
-}
+
+  const std::string& GetSite(size_t index) const { return sites_[index]; }
+
+  std::vector<size_t> ListIndicesExcept(const std::set<std::string>& excluded_sites) const {
+    std::vector<size_t> indices;
+    for (size_t index = 0; index < sites_.size(); ++index) {
+      if (!excluded_sites.contains(sites_[index])) indices.push_back(index);
+    }
+    return indices;
+  }
+
+  // Two sites that have exchanged nothing directly are taken to be as slow as the slowest that
+  // have.
+  double GetSeconds(size_t first, size_t second) const {
+    if (first == second) return 0;
+    return seconds_[std::min(first, second) * sites_.size() + std::max(first, second)].value_or(
+        max_seconds_);
+  }
+
+ private:
+  size_t FindIndex(const std::string& site) const {
+    return std::ranges::lower_bound(sites_, site) - sites_.begin();
+  }
+
+  std::vector<std::string> sites_;  // Sorted.
+  std::vector<std::optional<double>> seconds_;
+  double max_seconds_ = 0;
+};
 
 // With n sites, a link carries 2 / n of a sum in each direction.
 double GetSumPart(const StageGroup& group, const StandbySites& choice) {
@@ -133,21 +160,23 @@ std::vector<StandbySites> ListStandbyChoices(const ClusterModel& cluster, const 
   std::vector<StandbySites> choices;
   for (const StageGroup& group : ListStageGroups(cluster, hosting)) {
     std::map<std::string, double> speeds = SumSiteSpeeds(cluster, hosting, group);
-    std::set<std::string> active = group.sites;
-    const auto get_rank = [&](const std::string& site) {
+    const ExchangeMatrix matrix(group, exchanges);
+    std::vector<size_t> active = matrix.ListIndicesExcept({});
+    const auto get_rank = [&](size_t index) {
       double seconds = 0;
-      for (const std::string& other : active) {
-        seconds += FindMaxExchangeSeconds(group, exchanges, site, other);
-      }
-      return std::pair(seconds / speeds[site], -speeds[site]);
+      for (const size_t other : active) seconds += matrix.GetSeconds(index, other);
+      const double speed = speeds[matrix.GetSite(index)];
+      return std::pair(seconds / speed, -speed);
     };
     for (std::set<std::string> standby; !active.empty();) {
       StandbySites choice = present;
       for (const int stage : group.stages) choice[stage] = standby;
       if (choice != present) choices.push_back(std::move(choice));
-      standby.insert(active.extract(std::max_element(
+      const auto worst = std::max_element(
           active.begin(), active.end(),
-          [&](const auto& left, const auto& right) { return get_rank(left) < get_rank(right); })));
+          [&](size_t left, size_t right) { return get_rank(left) < get_rank(right); });
+      standby.insert(matrix.GetSite(*worst));
+      active.erase(worst);
     }
   }
   return choices;
@@ -193,13 +222,12 @@ void StandbySelector::RecordExchanges(const std::vector<ExchangeSeconds>& exchan
 double StandbySelector::SumExchangeSeconds(const StandbySites& choice) const {
   double total_seconds = 0;
   for (const StageGroup& group : groups_) {
-    const std::set<std::string>& standby = choice[group.stages.front()];
+    const ExchangeMatrix matrix(group, exchanges_);
+    const std::vector<size_t> active = matrix.ListIndicesExcept(choice[group.stages.front()]);
     double seconds = 0;
-    for (const std::string& first : group.sites) {
-      for (const std::string& second : group.sites) {
-        if (standby.contains(first) || standby.contains(second)) continue;
-        seconds = std::max(seconds, FindMaxExchangeSeconds(group, exchanges_, first, second));
-      }
+    for (const size_t first : active) {
+      for (const size_t second : active)
+        seconds = std::max(seconds, matrix.GetSeconds(first, second));
     }
     total_seconds += seconds * GetSumPart(group, choice);
   }
