@@ -20,6 +20,18 @@ std::vector<Microbatch> StepTasks::ListWindow() const {
   return window;
 }
 
+void StepTasks::AddWindowItems(const Routes& routes,
+                               std::map<Microbatch, WorkItem>& previous_items) {
+  for (const Microbatch microbatch : ListWindow()) {
+    auto node = previous_items.extract(microbatch);
+    WorkItem& item = (node ? items_.insert(items_.end(), std::move(node))
+                           : items_.try_emplace(items_.end(), microbatch))
+                         ->second;
+    item.route = *FindRoute(routes, microbatch);
+    item.goal = Goal::kAdd;
+  }
+}
+
 // Another stage may ask for a message that was lost with its receiver, or refused. The previous
 // stage's requests also extend the window to its own, which the last stage cannot measure. The
 // lowest microbatch of each kind of message always gets an item, so a full window cannot deadlock.
@@ -56,20 +68,19 @@ void StepTasks::SetAssignment(const TaskAssignment& assignment, bool has_total,
   assigned_ = {};
   for (const auto& entry : assignment.routes) assigned_.InsertAll(entry.second);
   assigned_count_ = assigned_.size();
-  const std::map<Microbatch, WorkItem> previous_items = std::exchange(items_, {});
+  std::map<Microbatch, WorkItem> previous_items = std::exchange(items_, {});
   if (contributes_) {
     AddSubtractions(assignment);
-    for (const Microbatch microbatch : ListWindow()) {
-      items_.try_emplace(microbatch,
-                         WorkItem{*FindRoute(assignment.routes, microbatch), Goal::kAdd});
-    }
+    AddWindowItems(assignment.routes, previous_items);
   }
   AddDemandedItems(assignment, demand);
   for (const auto& [microbatch, route] : assignment.audits) {
     if (!results_.contains(microbatch))
       items_.try_emplace(microbatch, WorkItem{route, Goal::kAudit});
   }
-  for (auto& [microbatch, item] : items_) item.work = &work_[microbatch];
+  for (auto& [microbatch, item] : items_) {
+    if (item.work == nullptr) item.work = &work_[microbatch];
+  }
   for (const auto& [microbatch, item] : previous_items) {
     if (items_.contains(microbatch)) continue;
     if (item.work->start_time || !item.work->input.empty() || !item.work->output_gradient.empty()) {

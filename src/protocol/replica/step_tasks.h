@@ -5,6 +5,7 @@
 #include <memory>
 #include <optional>
 #include <set>
+#include <unordered_map>
 #include <vector>
 
 #include "protocol/replica/codec_cache.h"
@@ -89,6 +90,9 @@ class StepTasks {
     Goal goal = Goal::kAdd;
     Work* work = nullptr;
   };
+  struct MicrobatchHash {
+    size_t operator()(Microbatch microbatch) const noexcept { return microbatch.value(); }
+  };
   struct RankInputs {
     bool has_free_slot;
     bool is_filling;
@@ -101,6 +105,8 @@ class StepTasks {
   SharedBytes& GetMessage(const ObjectKey& key);
   std::vector<Microbatch> ListWindow() const;
   int CountUnfinished() const;
+  // Moves those that `previous_items` has, which saves their allocation and lookup.
+  void AddWindowItems(const Routes& routes, std::map<Microbatch, WorkItem>& previous_items);
   void AddDemandedItems(const TaskAssignment& assignment, const std::set<ObjectKey>& demand);
   void AddSubtractions(const TaskAssignment& assignment);
   bool HasRunningTask() const;
@@ -130,7 +136,8 @@ class StepTasks {
   std::deque<Microbatch> finished_;  // Those that have left `items_` with messages, oldest first.
   std::map<Microbatch, WorkItem> items_;  // Bounded, however many microbatches are assigned.
   std::set<Microbatch> active_;           // With stored activations or a running task.
-  std::map<Microbatch, Work> work_;
+  // Each round looks up every item and subscription, among all microbatches of the step.
+  std::unordered_map<Microbatch, Work, MicrobatchHash> work_;
   std::shared_ptr<GradientSum> sum_;
   MicrobatchSet summed_;
   Digest gradients_digest_;             // See SumProvenance.
