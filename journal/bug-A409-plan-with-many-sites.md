@@ -15,6 +15,6 @@ For 80 machines in 40 sites, `plan` still took 391 s of CPU time on loaded cores
 four fifths of it in `FindMaxExchangeSeconds`, which searched all exchanges for each pair of sites, for each comparison of two sites: the fifth power of the sites. A real coordinator runs the same code in its event loop.
 
 `ExchangeMatrix` now indexes them once, which leaves the third power, in additions. The search for a detour also rejects a fast link or a busy site before it looks up the other links.
-That `plan` now takes PLANSECONDS s on the same cores, and prints the same proposal. Most of the rest is the two simulations.
+That `plan` now takes 61 s on the same cores, and prints the same proposal. Most of the rest is the two simulations.
 
 **Tests.** `PlacementSearchTest.EndsWithManySites` and `StandbyChoicesTest.OrdersHundredsOfSitesByTheirExchanges`.
