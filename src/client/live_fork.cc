@@ -86,6 +86,7 @@ class ClusterFork {
     request_.query_workers = std::bind_front(&ClusterFork::QueryForkData, this);
     const ForkPlan plan(request_, history, checked_commit);
     plan.AppendFork(checked_commit, last_step_, result_);
+    file_lists_ = plan.GetFileLists();
     if (!result_.is_repeated) CheckWorkers(plan.tokenizer());
     if (!result_.is_repeated && request_.step) {
       RecordExpiringSteps(CollectPinInventory(), /*includes_uncommitted=*/false, result_);
@@ -213,7 +214,8 @@ class ClusterFork {
     bool has_data = false;
     std::vector<ForkCheck> checks;
     QueryWorkers([&](const WorkerRoute& route) {
-      const ForkCheck check = client_.CheckFork(route, result_.history);
+      const ForkCheck check =
+          client_.CheckFork(route, {result_.history, file_lists_, request_.is_dry_run});
       const std::lock_guard lock(mutex_);
       const std::string prefix = fmt::format("worker {}: ", route.name);
       if (!check.error.empty()) errors.insert(prefix + check.error);
@@ -334,7 +336,7 @@ class ClusterFork {
 
   void SwitchWorkers() {
     const auto start_fork = [this](const WorkerRoute& route) {
-      client_.StartFork(route, result_.history, lease_.id());
+      client_.StartFork(route, {result_.history, lease_.id(), file_lists_});
     };
     Routes unconfirmed_routes;
     Failures failures;
@@ -463,6 +465,7 @@ class ClusterFork {
   Step last_step_;      // The last commit that any worker has named.
   Step known_step_;     // `last_step_` when the abandoned steps were listed.
   RunHistory history_;  // The newest of any worker.
+  std::vector<TokenFileList> file_lists_;
   ForkResult result_;
 };
 

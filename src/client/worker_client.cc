@@ -110,10 +110,9 @@ ForkInventory WorkerClient::FetchForkInventory(const WorkerRoute& route, bool de
       "inventory of worker " + route.name);
 }
 
-ForkCheck WorkerClient::CheckFork(const WorkerRoute& route, const RunHistory& history) const {
-  return Deserialize<ForkCheck>(
-      SendOnRoute(route, Serialize(Query(ForkCheckQuery{history})), kSwitchTimeout),
-      "reply of worker " + route.name);
+ForkCheck WorkerClient::CheckFork(const WorkerRoute& route, const ForkCheckQuery& query) const {
+  return Deserialize<ForkCheck>(SendOnRoute(route, Serialize(Query(query)), kSwitchTimeout),
+                                "reply of worker " + route.name);
 }
 
 ForkDataReply WorkerClient::QueryForkData(const WorkerRoute& route,
@@ -122,9 +121,8 @@ ForkDataReply WorkerClient::QueryForkData(const WorkerRoute& route,
                                     "reply of worker " + route.name);
 }
 
-void WorkerClient::StartFork(const WorkerRoute& route, const RunHistory& history,
-                             uint64_t lease_id) const {
-  SendOnRoute(route, Serialize(Query(ForkQuery{history, lease_id})), kSwitchTimeout);
+void WorkerClient::StartFork(const WorkerRoute& route, const ForkQuery& query) const {
+  SendOnRoute(route, Serialize(Query(query)), kSwitchTimeout);
 }
 
 void WorkerClient::UpdateLease(const WorkerRoute& route, const LeaseQuery& query) const {

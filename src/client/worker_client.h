@@ -40,7 +40,8 @@ struct RosterQuery {
 struct ForkQuery {
   RunHistory history;
   uint64_t lease_id = 0;
-  FARPIPE_FIELDS(history, lease_id)
+  std::vector<TokenFileList> file_lists;  // See ForkPlan::GetFileLists.
+  FARPIPE_FIELDS(history, lease_id, file_lists)
 };
 // See RetentionLease.
 struct LeaseQuery {
@@ -65,7 +66,9 @@ struct InputsQuery {
 };
 struct ForkCheckQuery {
   RunHistory history;
-  FARPIPE_FIELDS(history)
+  std::vector<TokenFileList> file_lists;  // See ForkPlan::GetFileLists.
+  bool is_dry_run = false;
+  FARPIPE_FIELDS(history, file_lists, is_dry_run)
 };
 struct AddressedQuery {
   WorkerName destination;
@@ -128,13 +131,13 @@ class WorkerClient {
   // With `delays_stop`, a stop request waits for a few seconds, so that it does not split
   // StartFork.
   ForkInventory FetchForkInventory(const WorkerRoute& route, bool delays_stop) const;
-  // Changes nothing. It takes as long as the worker needs to read data that is new to it.
-  ForkCheck CheckFork(const WorkerRoute& route, const RunHistory& history) const;
+  // Changes no run. It takes as long as the worker needs to read data that is new to it.
+  ForkCheck CheckFork(const WorkerRoute& route, const ForkCheckQuery& query) const;
   // Changes nothing, and takes as long as CheckFork.
   ForkDataReply QueryForkData(const WorkerRoute& route, const ForkDataQuery& query) const;
   // Returns once the worker has durably recorded the fork. It then restarts in it. It refuses
-  // unless RetentionLease::RenewForFork has recently renewed the lease with `lease_id`.
-  void StartFork(const WorkerRoute& route, const RunHistory& history, uint64_t lease_id) const;
+  // unless RetentionLease::RenewForFork has recently renewed the lease with `query.lease_id`.
+  void StartFork(const WorkerRoute& route, const ForkQuery& query) const;
   void UpdateLease(const WorkerRoute& route, const LeaseQuery& query) const;
   // Returns ReadPinInventory of the worker's state directory, once `pins`, which may be empty, are
   // durable there and no deletion affects their steps any more.

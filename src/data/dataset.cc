@@ -293,6 +293,13 @@ TokenFileList Dataset::ListFiles(const DataSources& sources) const {
   return list;
 }
 
+std::set<std::filesystem::path> Dataset::SaveIndexes(const std::filesystem::path& directory) const {
+  std::filesystem::create_directory(GetIndexDirectory(directory));
+  std::set<std::filesystem::path> paths = {validation_.SaveIndex(directory)};
+  for (const Source& source : sources_) paths.insert(source.stream.SaveIndex(directory));
+  return paths;
+}
+
 void Dataset::SaveRecord(const std::filesystem::path& directory) const {
   const bool lacks_chat_settings = std::ranges::any_of(sources_, [](const Source& source) {
     return LacksChatSettings(source.stream.files().shards());
@@ -300,11 +307,8 @@ void Dataset::SaveRecord(const std::filesystem::path& directory) const {
   UpdateTokenizerRecord(directory, lineage_, &tokenizer_, lacks_chat_settings);
   WriteTokenFileList(directory, file_list_);
   WriteMixtureRecord(directory, digest_, mixture_);
-  const std::filesystem::path index_directory = GetIndexDirectory(directory);
-  std::filesystem::create_directory(index_directory);
-  std::set<std::filesystem::path> paths = {validation_.SaveIndex(directory)};
-  for (const Source& source : sources_) paths.insert(source.stream.SaveIndex(directory));
-  for (const auto& entry : std::filesystem::directory_iterator(index_directory)) {
+  const std::set<std::filesystem::path> paths = SaveIndexes(directory);
+  for (const auto& entry : std::filesystem::directory_iterator(GetIndexDirectory(directory))) {
     const std::filesystem::path& path = entry.path();
     if (path.extension() == ".blocks" && !paths.contains(path)) std::filesystem::remove(path);
   }

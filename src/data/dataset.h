@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -118,6 +119,9 @@ class Dataset {
   // Stores the list of the files, their block digests and the tokenizer in the directory of a run
   // that uses this data. Reads no token file. Only for data in files.
   void SaveRecord(const std::filesystem::path& directory) const;
+  // Stores only the block digests, which do not make this the data of a run. Returns the results of
+  // TokenStream::SaveIndex.
+  std::set<std::filesystem::path> SaveIndexes(const std::filesystem::path& directory) const;
 
   // Returns `count` rows of the endless sequence of training rows, which depends only on the
   // tokens, the weights and the SamplingSettings. The sources take turns by their weights.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <mutex>
 #include <regex>
 
 #include "base/error.h"
@@ -87,6 +88,9 @@ InputRecord ReadStoredInputs(const fs::path& directory, InputKind kind) {
 }
 
 void WriteInputRecord(const fs::path& directory, const InputRecord& record) try {
+  // Two threads that write one object would use the same temporary file.
+  static std::mutex mutex;
+  const std::lock_guard lock(mutex);
   const fs::path input_directory = GetInputDirectory(directory);
   // A trained vocabulary holds words of the data.
   if (fs::create_directory(input_directory)) DenyOtherUsers(input_directory);

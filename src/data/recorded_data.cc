@@ -30,14 +30,15 @@ bool UsesEveryPattern(const FileSelection& selection) {
   });
 }
 
-// Returns the sources of the first of `lists` that has a file of `source`.
+// Returns the sources of the first of `lists` that has a file among `paths`.
 std::span<const SourceFiles> FindRecordedSources(const std::vector<TokenFileList>& lists,
-                                                 const SourcePaths& source, bool is_validation) {
+                                                 const std::vector<std::string>& paths,
+                                                 bool is_validation) {
   for (const TokenFileList& list : lists) {
     const std::span<const SourceFiles> all = list.sources;
     if (all.empty()) continue;
     const auto sources = is_validation ? all.last(1) : all.first(all.size() - 1);
-    if (!FilterRecordedFiles(sources, source.paths).empty()) return sources;
+    if (!FilterRecordedFiles(sources, paths).empty()) return sources;
   }
   return {};
 }
@@ -57,13 +58,15 @@ std::optional<std::vector<std::string>> FindWholeSource(const SourcePaths& sourc
   return largest;
 }
 
-// Returns the `recorded` files of each pattern, or all matches of a pattern that has none.
+// Returns the files of each pattern in the first of `lists` that has any, or else all its matches.
 std::vector<std::string> FilterPatterns(const std::vector<std::string>& patterns,
-                                        std::span<const SourceFiles> recorded) {
+                                        const std::vector<TokenFileList>& lists,
+                                        bool is_validation) {
   std::vector<std::string> paths;
   for (const std::string& pattern : patterns) {
     const std::vector<std::string> matches = ExpandPattern(pattern);
-    const std::vector<std::string> kept = FilterRecordedFiles(recorded, matches);
+    const std::vector<std::string> kept =
+        FilterRecordedFiles(FindRecordedSources(lists, matches, is_validation), matches);
     std::ranges::copy(kept.empty() ? matches : kept, std::back_inserter(paths));
   }
   return paths;
@@ -134,10 +137,13 @@ class DataSelector {
       : sources_(sources), settings_(settings), expected_(expected) {}
 
   SelectedData OpenData() && {
+    const bool is_listed = std::ranges::any_of(
+        expected_.file_lists, [this](const TokenFileList& list) { return OpenListedFiles(list); });
+    if (!is_listed && expected_.trusts_lists && !expected_.file_lists.empty()) {
+      throw Error("the patterns do not match the run's list of token files");
+    }
     const bool is_found =
-        std::ranges::any_of(expected_.file_lists,
-                            [this](const TokenFileList& list) { return OpenListedFiles(list); }) ||
-        (expected_.has_digest && (OpenForkFiles() || OpenUnlistedFiles()));
+        is_listed || (expected_.has_digest && (OpenForkFiles() || OpenUnlistedFiles()));
     if (!is_found) OpenKeptFiles(expected_.kept_files);
     const bool is_expected = is_found || IsExpected(dataset_->digest());
     return {std::move(dataset_).value(), DescribeIgnoredFiles(), is_expected ? "" : mismatch_};
@@ -188,7 +194,8 @@ class DataSelector {
     for (size_t index = 0; index < selection.size(); ++index) {
       const bool is_validation = index + 1 == selection.size();
       if (!(is_validation ? kept.keeps_validation : kept.keeps_train)) continue;
-      const auto recorded = FindRecordedSources(kept.file_lists, selection[index], is_validation);
+      const auto recorded =
+          FindRecordedSources(kept.file_lists, selection[index].paths, is_validation);
       if (auto paths = FindWholeSource(selection[index], recorded)) {
         selection[index].paths = std::move(*paths);
       } else {
@@ -201,28 +208,33 @@ class DataSelector {
       // The files were re-sharded, or an earlier release has read them.
       const auto prefixes = ListPrefixes(dataset.GetStream(index), source.paths.size());
       const auto prefix = std::ranges::find_if(prefixes, [&](const FilePrefix& candidate) {
-        return IsKeptSource(kept, candidate.digest) &&
+        return IsKeptSource(kept, recorded, candidate.digest) &&
                UsesPatterns(source.patterns, std::span(source.paths).first(candidate.file_count));
       });
       if (prefix != prefixes.end()) {
         source.paths.resize(prefix->file_count);
       } else {  // data.train_weights joins or divides the recorded sources.
-        source.paths = FilterPatterns(source.patterns, recorded);
+        source.paths = FilterPatterns(source.patterns, kept.file_lists,
+                                      /*is_validation=*/index + 1 == selection.size());
       }
     }
     OpenSelection(selection);
   }
 
-  static bool IsKeptSource(const KeptFiles& kept, Digest digest) {
+  // `recorded` is the result of FindRecordedSources. Other lists count only if it is empty, because
+  // another run may have read fewer or more files of the same patterns.
+  static bool IsKeptSource(const KeptFiles& kept, std::span<const SourceFiles> recorded,
+                           Digest digest) {
     const auto has_source = [&](const TokenFileList& list) {
       return std::ranges::count(list.sources, digest, &SourceFiles::digest) > 0;
     };
-    return std::ranges::any_of(kept.file_lists, has_source) ||
+    return std::ranges::count(recorded, digest, &SourceFiles::digest) > 0 ||
+           (recorded.empty() && std::ranges::any_of(kept.file_lists, has_source)) ||
            std::ranges::count(kept.mixture, digest, &MixtureSource::digest) > 0 ||
            (kept.has_digest && kept.has_digest(ComputeDataDigest(kept.mixture, digest)));
   }
 
-  // A worker opens the data of a live fork before any worker has recorded its list.
+  // A worker that learns of a live fork from a peer may lack its list, as did earlier releases.
   bool OpenForkFiles() {
     if (!expected_.file_lists.empty()) return false;
     std::vector<FileSelection> tried_selections;

@@ -33,6 +33,8 @@ struct ExpectedData {
   // For files in a bucket. See IndexSources.
   std::shared_ptr<const InputRecord> peer_inputs;
   int64_t max_download_bytes = std::numeric_limits<int64_t>::max();
+  // If `file_lists` has a list and the matches fit none, throws Error instead of reading them.
+  bool trusts_lists = false;
 };
 
 struct SelectedData {

@@ -5,6 +5,7 @@
 
 #include "base/cpu_count.h"
 #include "base/text_file.h"
+#include "data/outage_scope.h"
 #include "data/read_only_file.h"
 #include "kernels/thread_pool.h"
 
@@ -183,13 +184,19 @@ void TokenStream::ScanBlocks(int vocab_size, const ProgressCallback& report_prog
                                   1 + static_cast<int>(block_count / kBlocksPerThread)}));
   const int64_t total_bytes = files_->SumFileSizes();
   const size_t round_size = kBlocksPerThread * pool.thread_count();
+  const bool fails_on_outage = FailOnOutageScope::IsActive();
+  const auto scan_range = [&](size_t begin, size_t end) {
+    std::optional<FailOnOutageScope> outage_scope;  // For the pool's threads.
+    if (fails_on_outage) outage_scope.emplace();
+    ScanBlockRange(begin, end, vocab_size);
+  };
   for (size_t first = 0; first < block_count; first += round_size) {
     report_progress("checking the tokens from " + files_->shards().front().file->name(),
                     static_cast<int64_t>(__int128_t{total_bytes} * first / block_count),
                     total_bytes);
     pool.ParallelForRanges(
         std::min(round_size, block_count - first), range_size,
-        [&](size_t begin, size_t end) { ScanBlockRange(first + begin, first + end, vocab_size); });
+        [&](size_t begin, size_t end) { scan_range(first + begin, first + end); });
   }
 }
 

@@ -381,6 +381,15 @@ class DataSelector {
         file->name));
   }
 
+  // The digest does not cover the weight of a single source, or a pattern with a weight of 0. But a
+  // later fork that keeps data.train or data.train_weights depends on their number of entries.
+  bool ChangesTableSize() {
+    if (!IsOverridden(kTrainName) && !IsOverridden(kWeightsName)) return false;
+    const DataConfig table = GetRunTable(GetCurrentRunIndex(history_));
+    return !table.train.empty() &&
+           table.train_weights.size() != changes_.config.data.train_weights.size();
+  }
+
   void SelectChangedData() {
     changes_.data = IdentifyForkData();
     ListRevertedSettings();
@@ -391,7 +400,7 @@ class DataSelector {
           "validation loss is not comparable with the earlier one");
     }
     CompareChatTemplates();
-    changes_.data_overrides = HasData(current_, changes_.data.digest)
+    changes_.data_overrides = HasData(current_, changes_.data.digest) && !ChangesTableSize()
                                   ? current_.data_overrides
                                   : ListDataSettings(changes_.config);
   }

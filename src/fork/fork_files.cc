@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <functional>
+#include <numeric>
 #include <set>
 
 #include "data/data_pattern.h"
@@ -39,14 +40,29 @@ std::optional<TokenFileList> RecoverFileList(const RunRecord& run, int run_index
   return std::nullopt;
 }
 
-// Returns that of the base run first, and then those of later runs before earlier ones.
+// Whether the run at `base_index` precedes the run at `index`, or continues a rollback of its data.
+bool IsOutsideBase(const RunHistory& history, int base_index, int index) {
+  if (index > base_index) return true;
+  const Step step = history.at(index).fork_step;
+  const auto is_rollback = [&](const RunRecord& run) {
+    return run.fork_step < step ||
+           (run.fork_step == step && HasSameData(history.at(run.parent_index), run));
+  };
+  return std::any_of(history.begin() + index + 1, history.begin() + base_index + 1, is_rollback);
+}
+
+// Returns that of the base run first, and those of abandoned runs last. Otherwise later runs
+// precede earlier ones.
 std::vector<TokenFileList> CollectFileLists(const RunHistory& history, int base_index,
                                             const DataConfig& fork_data, const DataRecord& record) {
   std::vector<TokenFileList> lists = record.file_lists;
+  std::vector<int> run_indices(history.size());
+  std::iota(run_indices.rbegin(), run_indices.rend(), 0);
+  std::ranges::stable_sort(run_indices, {},
+                           std::bind_front(IsOutsideBase, std::cref(history), base_index));
   const auto get_rank = [&](const TokenFileList& list) {
-    const auto has_data = [&](const RunRecord& run) { return HasData(run, list.data_digest); };
-    if (has_data(history.at(base_index))) return ptrdiff_t{-1};
-    return std::find_if(history.rbegin(), history.rend(), has_data) - history.rbegin();
+    const auto has_data = [&](int index) { return HasData(history[index], list.data_digest); };
+    return std::ranges::find_if(run_indices, has_data) - run_indices.begin();
   };
   for (const int index : {base_index, std::max(history.at(base_index).parent_index, 0)}) {
     const auto is_listed = std::bind_front(HasData, std::cref(history.at(index)));
@@ -70,13 +86,18 @@ bool HasBaseTrainingFiles(const DataConfig& table, const std::vector<double>& ba
       });
     });
   }
+  std::vector<std::string> omitted_patterns;
+  for (size_t index = 0; index < table.train_weights.size(); ++index) {
+    if (table.train_weights[index] == 0) omitted_patterns.push_back(table.train.at(index));
+  }
   ptrdiff_t omitted_count = 0;
   for (const SourceFiles& source : base_sources.first(base_sources.size() - 1)) {
     const size_t shared_count = CountSharedFiles(source, data.file_list.sources);
     if (shared_count == 0) {
       ++omitted_count;
     } else if (shared_count < source.files.size() &&
-               FilterRecordedFiles({&source, 1}, ExpandPatterns(table.train)).size() <
+               shared_count +
+                       FilterRecordedFiles({&source, 1}, ExpandPatterns(omitted_patterns)).size() <
                    source.files.size()) {
       return false;
     }

@@ -109,10 +109,14 @@ void ForkPlan::AddMovedRun(RunRecord run) {
   history_.push_back(std::move(run));
 }
 
+std::vector<TokenFileList> ForkPlan::GetFileLists() const {
+  std::vector<TokenFileList> lists = {changes_.data.base_file_list, changes_.data.file_list};
+  std::erase_if(lists, [](const TokenFileList& list) { return list.sources.empty(); });
+  return lists;
+}
+
 void ForkPlan::WriteFileLists(const std::filesystem::path& directory) const {
-  for (const TokenFileList* list : {&changes_.data.base_file_list, &changes_.data.file_list}) {
-    if (!list->sources.empty()) WriteTokenFileList(directory, *list);
-  }
+  for (const TokenFileList& list : GetFileLists()) WriteTokenFileList(directory, list);
 }
 
 void ForkPlan::WriteChatTemplate(const std::filesystem::path& directory,
@@ -143,6 +147,7 @@ bool ForkPlan::IsRepeated(const RunRecord& fork, Step last_step) const {
   if (request_.is_forced) return false;
   if (!request_.step) {
     return history_.size() > 1 && HasSameData(current, fork) &&
+           fork.data_overrides == current.data_overrides &&
            ListDifferentSettings(fork, current).empty() &&
            !ParseDefinition(current.definition).HasRetiredInt8();
   }

@@ -59,7 +59,9 @@ class ForkPlan {
   // Appends the run of a LayerMove, whose commit AppendFork may then take. Throws Error.
   void AddMovedRun(RunRecord run);
 
-  // Durably records the token files that the plan has opened.
+  // Returns the lists of the token files that the plan has opened.
+  std::vector<TokenFileList> GetFileLists() const;
+  // Durably records those lists.
   void WriteFileLists(const std::filesystem::path& directory) const;
   // Durably records a chat template that only the fork's paths have, for the last run of `history`.
   void WriteChatTemplate(const std::filesystem::path& directory, const RunHistory& history) const;

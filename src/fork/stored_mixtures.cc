@@ -1,5 +1,8 @@
 #include "fork/stored_mixtures.h"
 
+#include <fmt/ranges.h>
+
+#include "base/text_file.h"
 #include "data/mixture_record.h"
 #include "fork/fork_changes.h"
 #include "store/state_directories.h"
@@ -7,6 +10,8 @@
 
 namespace farpipe {
 namespace {
+
+constexpr const char* kCommandTableName = "command_data.toml";
 
 void AddMixture(const DataIdentity& data, RunHistory& history) {
   for (RunRecord& run : history) {
@@ -33,6 +38,23 @@ std::optional<DataConfig> ReadRecordedData(const std::filesystem::path& director
 std::optional<DataConfig> ReadRunData(const std::filesystem::path& directory, int run_index) try {
   const StoreReader reader = StoreReader(GetPosixFileSystem(), directory).SelectRun(run_index);
   return ReadRecordedData(reader.FindRunFile(kResolvedConfigName).parent_path());
+} catch (const Error&) {
+  return std::nullopt;
+}
+
+void WriteCommandTable(const std::filesystem::path& output_directory,
+                       const DataConfig& command_data, const DataConfig& run_data) {
+  const std::filesystem::path path = output_directory / kCommandTableName;
+  const std::vector<std::string> lines = ListDataSettings({.data = command_data});
+  if (lines != ListDataSettings({.data = run_data})) {
+    return WriteTextFile(path, fmt::format("{}\n", fmt::join(lines, "\n")));
+  }
+  std::error_code ignored;  // A reader compares the digest of the data.
+  std::filesystem::remove(path, ignored);
+}
+
+std::optional<DataConfig> ReadCommandTable(const std::filesystem::path& output_directory) try {
+  return ReadConfig(output_directory / kCommandTableName, {}).data;
 } catch (const Error&) {
   return std::nullopt;
 }

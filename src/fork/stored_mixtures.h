@@ -22,6 +22,12 @@ std::optional<DataConfig> ReadRecordedData(const std::filesystem::path& director
 // The same for the last start of the run at `run_index`.
 std::optional<DataConfig> ReadRunData(const std::filesystem::path& directory, int run_index);
 
+// Records the [data] table of a `launch` for its workers' replays. Removes the record if the run
+// reads that table, `run_data`. Throws Error.
+void WriteCommandTable(const std::filesystem::path& output_directory,
+                       const DataConfig& command_data, const DataConfig& run_data);
+std::optional<DataConfig> ReadCommandTable(const std::filesystem::path& output_directory);
+
 // The [data] tables that may name the data of the run at `run_index`: the recorded ones and `data`.
 std::vector<DataConfig> ListDataCandidates(const std::filesystem::path& directory,
                                            const DataConfig& data, int run_index);

@@ -12,6 +12,7 @@
 #include "client/stored_mirror.h"
 #include "config/path_encoding.h"
 #include "fork/recovery_advice.h"
+#include "fork/stored_mixtures.h"
 #include "launcher/alert_printer.h"
 #include "launcher/launch_archive.h"
 #include "launcher/local_cluster.h"
@@ -198,7 +199,7 @@ int LaunchRun(LaunchOptions options) {
     for (WorkerConfig& worker : *workers) worker.threads *= options.thread_multiplier;
   }
   const RunInputs inputs = OpenRunInputs(options.config, options.output_directory);
-  options.config.data = inputs.data;
+  const DataConfig command_data = std::exchange(options.config.data, inputs.data);
   CheckPathEncoding(options.config.data);  // The workers read resolved_config.toml.
   CheckOutputDirectory(options.output_directory, OutputOwner::kLaunch, options.config, inputs);
   if (options.is_dry_run) {
@@ -226,6 +227,7 @@ int LaunchRun(LaunchOptions options) {
       !options.config.definition.CanStartFrom(report.GetLastStep())) {
     throw Error("the run has no commit yet, so data.initial_weights must name its initial weights");
   }
+  WriteCommandTable(output.path(), command_data, inputs.data);
   if (options.writes_trace) {
     std::filesystem::remove_all(output.GetTraceDirectory());
     std::filesystem::create_directory(output.GetTraceDirectory());

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/log_output.h"
+#include "base/url_check.h"
 #include "data/document_delimiters.h"
 #include "data/mixture_record.h"
 #include "data/recorded_data.h"
@@ -130,29 +131,38 @@ RunInputs OpenForkInputs(const Config& config, const std::filesystem::path& reco
   return inputs;
 }
 
+bool ReadsBucket(const DataConfig& data) {
+  return std::ranges::any_of(data.train, IsS3Url) || std::ranges::any_of(data.validation, IsS3Url);
+}
+
+// The command may name a copy of a fork's data, or the data that the fork has replaced. So its
+// tokens are read only if they fit the fork's list, and its bucket only if the fork needs one.
 RunInputs OpenInputs(const Config& config, const std::filesystem::path& record_directory,
-                     bool is_existing_run, const ExpectedData& expected) {
+                     bool is_existing_run, ExpectedData expected) {
   if (config.history.empty())
     return OpenConfiguredInputs(config, record_directory, is_existing_run, expected);
-  std::exception_ptr remote_error;
-  try {
+  if (config.history.back().data_overrides.empty())
     return OpenForkInputs(config, record_directory, is_existing_run, expected);
-  } catch (const Error& error) {
-    if (config.history.back().data_overrides.empty()) throw;
-    if (dynamic_cast<const MissingIndexError*>(&error) != nullptr ||
-        dynamic_cast<const RemoteOutageError*>(&error) != nullptr) {
-      remote_error = std::current_exception();
-    }
-  }
   Config with_fork_data = config;
   ApplyOverrides(with_fork_data, config.history.back().data_overrides);
-  try {
-    return OpenForkInputs(with_fork_data, record_directory, is_existing_run, expected);
-  } catch (const Error&) {
-    // The command's data may still be the right one.
-    if (remote_error) std::rethrow_exception(remote_error);
-    throw;
+  const bool prefers_fork_data = ReadsBucket(config.data) && !ReadsBucket(with_fork_data.data);
+  std::exception_ptr remote_error;
+  std::exception_ptr fork_error;
+  for (const bool is_fork_data : {prefers_fork_data, !prefers_fork_data}) {
+    expected.trusts_lists = !is_fork_data;
+    try {
+      return OpenForkInputs(is_fork_data ? with_fork_data : config, record_directory,
+                            is_existing_run, expected);
+    } catch (const Error& error) {
+      if (is_fork_data) {
+        fork_error = std::current_exception();
+      } else if (dynamic_cast<const MissingIndexError*>(&error) != nullptr ||
+                 dynamic_cast<const RemoteOutageError*>(&error) != nullptr) {
+        remote_error = std::current_exception();  // The command's data may still be the right one.
+      }
+    }
   }
+  std::rethrow_exception(remote_error ? remote_error : fork_error);
 }
 
 }  // namespace
@@ -207,11 +217,6 @@ RunInputs OpenWorkerInputs(const Config& config, const std::filesystem::path& re
 
 RunInputs OpenRunInputs(const Config& config, const std::filesystem::path& record_directory) {
   return OpenWorkerInputs(config, record_directory, /*is_existing_run=*/false, {});
-}
-
-RunInputs OpenExistingRunInputs(const Config& config,
-                                const std::filesystem::path& record_directory) {
-  return OpenWorkerInputs(config, record_directory, /*is_existing_run=*/true, {});
 }
 
 RunInputs OpenNewRunInputs(const Config& config, const std::filesystem::path& record_directory,

@@ -51,11 +51,8 @@ struct PeerData {
 // `record_directory` is where an earlier start may have called Dataset::SaveRecord. Of the files
 // that the patterns match, it opens those that this record names, and logs the others.
 RunInputs OpenRunInputs(const Config& config, const std::filesystem::path& record_directory = {});
-// The same without the checks of new data. Unless the run is a fork, the caller must compare the
-// data's digest with the run's.
-RunInputs OpenExistingRunInputs(const Config& config,
-                                const std::filesystem::path& record_directory);
-// One of the two, with what `peers` have recorded too.
+// The same with what `peers` have recorded too. `is_existing_run` omits the checks of new data.
+// Unless the run is a fork, the caller must then compare the data's digest with the run's.
 RunInputs OpenWorkerInputs(const Config& config, const std::filesystem::path& record_directory,
                            bool is_existing_run, const PeerData& peers);
 // Opens the files of a new fork: all matches of the patterns that it names. `config` has no

@@ -3,6 +3,8 @@
 #include <algorithm>
 
 #include "client/worker_client.h"
+#include "fork/data_identity.h"
+#include "fork/stored_mixtures.h"
 #include "worker/background_job.h"
 
 namespace farpipe {
@@ -27,32 +29,42 @@ bool HasDeclaredSize(const DataConfig& data) {
          std::ranges::all_of(data.validation, has_header);
 }
 
-// Returns those of the first join address that has a list of token files.
-InputRecord QueryInputs(const WorkerOptions& options) {
+// Returns those of the join addresses up to the first that has a list of token files, for
+// `data_digest` if that is given.
+InputRecord QueryInputs(const WorkerOptions& options, std::optional<Digest> data_digest) {
   const WorkerClient client(options.secret);
+  InputRecord record;
   for (const std::string& address : options.join_addresses) {
     try {
       InputRecord inputs = client.FetchInputs(address);
-      if (!ParseTokenFileLists(inputs).empty()) return inputs;
+      const std::vector<TokenFileList> lists = ParseTokenFileLists(inputs);
+      if (lists.empty()) continue;
+      record.MergeRecord(std::move(inputs));
+      if (!data_digest || std::ranges::count(lists, data_digest, &TokenFileList::data_digest) > 0)
+        break;
     } catch (const Error&) {
       continue;  // The worker reports the addresses that it cannot join.
     }
   }
-  return {};
+  return record;
 }
 
-RunInputs OpenKnownInputs(const Config& config, const WorkerOptions& options, PeerData peers) {
-  // The launcher has computed the block digests of files in a bucket.
-  if (options.IsLaunched()) {
-    const std::filesystem::path output_directory = options.state_directory / ".." / "..";
-    InputRecord inputs = ReadStoredInputs(output_directory, InputKind::kBlockIndex);
-    if (!inputs.references.empty()) {
-      inputs.MergeRecord(ReadStoredInputs(output_directory, InputKind::kTokenFiles));
-      if (peers.inputs) inputs.MergeRecord(*peers.inputs);
-      peers.inputs = std::make_shared<const InputRecord>(std::move(inputs));
+// Returns the [data] tables that may name the data of `config` for a launched worker. Its own has
+// the paths of the current run, so a replay also needs those of the launcher's command and of its
+// record.
+std::vector<DataConfig> ListLaunchedTables(const Config& config, const WorkerOptions& options,
+                                           const std::filesystem::path& output_directory) {
+  std::vector<DataConfig> tables;
+  if (!config.history.empty() &&
+      !HasSameData(config.history.back(), options.config.history.back())) {
+    for (const auto& table : {ReadCommandTable(output_directory),
+                              ReadRunData(output_directory, config.GetRunIndex())}) {
+      if (table) tables.push_back(*table);
     }
   }
-  return OpenWorkerInputs(config, options.state_directory, peers.data_digest.has_value(), peers);
+  for (DataConfig& table : tables) table.cache_mib = config.data.cache_mib;
+  tables.push_back(config.data);
+  return tables;
 }
 
 bool HasFileList(const std::filesystem::path& directory, std::optional<Digest> data_digest) {
@@ -61,6 +73,33 @@ bool HasFileList(const std::filesystem::path& directory, std::optional<Digest> d
 }
 
 }  // namespace
+
+RunInputs OpenKnownInputs(Config config, const WorkerOptions& options, PeerData peers) {
+  const auto open_inputs = [&] {
+    return OpenWorkerInputs(config, options.state_directory, peers.data_digest.has_value(), peers);
+  };
+  if (!options.IsLaunched()) return open_inputs();
+  // The launcher has computed the block digests of files in a bucket.
+  const std::filesystem::path output_directory = options.state_directory / ".." / "..";
+  InputRecord inputs = ReadStoredInputs(output_directory, InputKind::kBlockIndex);
+  if (!inputs.references.empty()) {
+    inputs.MergeRecord(ReadStoredInputs(output_directory, InputKind::kTokenFiles));
+    if (peers.inputs) inputs.MergeRecord(*peers.inputs);
+    peers.inputs = std::make_shared<const InputRecord>(std::move(inputs));
+  }
+  std::exception_ptr first_error;
+  for (DataConfig& table : ListLaunchedTables(config, options, output_directory)) {
+    config.data = std::move(table);
+    try {
+      return open_inputs();
+    } catch (const MissingIndexError&) {
+      throw;  // The caller fetches the index, and tries again.
+    } catch (const Error&) {
+      if (!first_error) first_error = std::current_exception();
+    }
+  }
+  std::rethrow_exception(first_error);
+}
 
 DataLoader::DataLoader(WorkerServices services, Config config, std::function<void()> on_change)
     : services_(services), config_(std::move(config)), on_change_(std::move(on_change)) {
@@ -109,7 +148,8 @@ Task<RunInputs> DataLoader::OpenInputs(std::optional<Digest> data_digest) {
 
 Task<bool> DataLoader::FetchFileLists() {
   const std::function<InputRecord()> query_inputs =
-      std::bind_front(QueryInputs, std::cref(services_.options));
+      std::bind_front(QueryInputs, std::cref(services_.options),
+                      config_.history.empty() ? std::nullopt : config_.history.back().data_digest);
   InputRecord inputs = co_await RunInBackground(thread_, query_inputs);
   peer_file_lists_ = ParseTokenFileLists(inputs);
   // Local files need nothing else, and a tokenizer is large.
@@ -153,6 +193,20 @@ Task<> DataLoader::OpenPeerFiles(Digest data_digest) {
   } catch (const Error& error) {
     services_.console.PrintWarning(error.what());
   }
+}
+
+void DataLoader::RecordPeerInputs() const {
+  const std::filesystem::path& directory = services_.options.state_directory;
+  for (const TokenFileList& list : peer_file_lists_) WriteTokenFileList(directory, list);
+  if (!peer_inputs_) return;
+  InputRecord indexes;
+  for (const InputReference& reference : peer_inputs_->references) {
+    const auto object = peer_inputs_->objects.find(reference.digest);
+    if (reference.kind != InputKind::kBlockIndex || object == peer_inputs_->objects.end()) continue;
+    indexes.references.insert(reference);
+    indexes.objects.insert(*object);
+  }
+  if (!indexes.references.empty()) WriteInputRecord(directory, indexes);
 }
 
 void DataLoader::RejectDataset() {

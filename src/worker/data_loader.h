@@ -13,6 +13,10 @@ namespace farpipe {
 // Hello::waiting_for of a worker that is opening its data starts with this.
 inline constexpr const char* kDataResource = "its data";
 
+// OpenWorkerInputs for the run of `config`, which is that of `options` or an earlier one. A
+// launched worker also uses the records of its launcher.
+RunInputs OpenKnownInputs(Config config, const WorkerOptions& options, PeerData peers);
+
 // Opens a worker's training data. Stage 0 needs it, and it lets any other worker host stage 0.
 class DataLoader {
  public:
@@ -30,9 +34,10 @@ class DataLoader {
   // The optional data is not that of the run which the worker has joined. Tries again, as its node
   // receives the list of the run's files.
   void RejectDataset();
+  // Durably stores the lists of files and the block digests that peers have sent. Throws Error.
+  void RecordPeerInputs() const;
 
   const std::shared_ptr<const Dataset>& dataset() const { return dataset_; }
-  const std::vector<TokenFileList>& peer_file_lists() const { return peer_file_lists_; }
   const std::string& error() const { return error_; }  // Why `dataset` is null.
 
  private:

@@ -38,7 +38,8 @@ StageCapacity ComputeStageCapacity(const WorkerOptions& options) {
 
 }  // namespace
 
-ForkCheck CheckFork(WorkerOptions options, const RunHistory& history) {
+ForkCheck CheckFork(WorkerOptions options, const ForkCheckQuery& query) {
+  const RunHistory& history = query.history;
   ForkCheck check{.current_capacity = ComputeStageCapacity(options)};
   CatchError([&] {
     check.tokenizer_digest = ReadRecordedTokenizer(options.state_directory).FindDigest();
@@ -69,8 +70,20 @@ ForkCheck CheckFork(WorkerOptions options, const RunHistory& history) {
   if (!check.error.empty() || options.stage > 0) return check;
   const FailOnOutageScope outage_scope;
   ExpireRemoteListings();
-  const std::string data_error =
-      CatchError([&] { OpenRunInputs(options.config, options.state_directory); });
+  const std::string data_error = CatchError([&] {
+    const RunInputs inputs =
+        OpenWorkerInputs(options.config, options.state_directory, /*is_existing_run=*/false,
+                         {.file_lists = query.file_lists});
+    if (query.is_dry_run || history.size() < 2 ||
+        HasSameData(history[history.size() - 2], history.back()))
+      return;
+    try {
+      inputs.dataset->SaveIndexes(options.state_directory);
+    } catch (const std::exception& error) {
+      check.warnings.push_back(
+          fmt::format("it reads the data again after the switch: {}", error.what()));
+    }
+  });
   check.has_data = data_error.empty();
   if (options.stage == 0) check.error = data_error;
   if (!check.has_data) check.warnings.push_back("it cannot host stage 0: " + data_error);

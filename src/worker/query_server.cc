@@ -1,7 +1,7 @@
 #include "worker/query_server.h"
 
+#include "base/log_output.h"
 #include "data/tokenizer_record.h"
-
 #include "fork/stored_mixtures.h"
 #include "store/process_locks.h"
 #include "store/retention_files.h"
@@ -23,6 +23,8 @@ constexpr std::chrono::seconds kProgressInterval{1};
 constexpr std::chrono::seconds kForkStartTimeout{8};
 // A long disk job counts as progress until it has been blocked for this long.
 constexpr std::chrono::seconds kMaxBlockedDuration{60};
+// A long job outlasts a client that is interrupted. Further ones are refused.
+constexpr size_t kMaxLongJobCount = 16;
 
 Task<> ReportProgress(QueryResponder respond, std::function<bool()> is_progressing,
                       std::shared_ptr<const bool> is_pending) {
@@ -223,17 +225,31 @@ void QueryServer::HandleQuery(ForkInventoryQuery query, const QueryResponder& re
   SubmitDiskJob(read_disk, respond);
 }
 
-void QueryServer::HandleQuery(const ForkQuery& query, const QueryResponder& respond) const {
+void QueryServer::HandleQuery(const ForkQuery& query, const QueryResponder& respond) {
   try {
     // A worker that a peer has told of the fork has restarted, and so lost the lease.
     if (!HasSameRuns(callbacks_.get_history(), query.history)) {
       leases_.CheckForkLease(query.lease_id, std::chrono::steady_clock::now());
     }
     callbacks_.start_fork(query.history);
-    respond({.completion_token = final_reply_token_});
   } catch (const Error& error) {
-    respond({error.what(), {}});
+    return respond({error.what(), {}});
   }
+  const QueryReply reply{.completion_token = final_reply_token_};
+  if (query.file_lists.empty()) return respond(reply);
+  // A list without its fork would count as data of the run, so it is written second. The token
+  // delays the restart.
+  const auto write_lists = [this, lists = query.file_lists] {
+    for (const TokenFileList& list : lists) WriteTokenFileList(reader_.GetDirectory(), list);
+    return SharedBytes();
+  };
+  SubmitDiskJob(write_lists, [respond, reply](const QueryReply& result) {
+    if (result.is_progress) return respond(result);
+    // An error in the reply would mean that the fork was refused.
+    if (!result.error.empty())
+      LogToStderr("farpipe: warning: cannot record the fork's token files: {}", result.error);
+    respond(reply);
+  });
 }
 
 void QueryServer::HandleQuery(const LeaseQuery& query, const QueryResponder& respond) {
@@ -266,7 +282,7 @@ void QueryServer::HandleQuery(const PinQuery& query, const QueryResponder& respo
 
 void QueryServer::HandleQuery(const ForkCheckQuery& query, const QueryResponder& respond) {
   SubmitLongDiskJob([options = callbacks_.get_fork_options(),
-                     query] { return SharedBytes(Serialize(CheckFork(options, query.history))); },
+                     query] { return SharedBytes(Serialize(CheckFork(options, query))); },
                     respond);
 }
 
@@ -297,14 +313,28 @@ std::function<void()> QueryServer::CreateDiskJob(std::function<SharedBytes()> re
 // A thread that waits for a hung disk uses no CPU time.
 void QueryServer::SubmitLongDiskJob(std::function<SharedBytes()> read_disk,
                                     const QueryResponder& respond) {
-  auto is_progressing = [this, cpu_seconds = 0.0,
+  auto idle = std::ranges::find(long_job_threads_, false, &LongJobThread::is_busy);
+  if (idle == long_job_threads_.end()) {
+    if (long_job_threads_.size() == kMaxLongJobCount) {
+      return respond(
+          {fmt::format("it is still reading the data of {} earlier forks", kMaxLongJobCount), {}});
+    }
+    idle = long_job_threads_.emplace(idle);
+  }
+  idle->is_busy = true;
+  auto is_progressing = [idle, cpu_seconds = 0.0,
                          run_time = std::chrono::steady_clock::now()]() mutable {
     const auto now = std::chrono::steady_clock::now();
-    const double current = disk_thread_.GetCpuSeconds();
+    const double current = idle->thread.GetCpuSeconds();
     if (std::exchange(cpu_seconds, current) != current) run_time = now;
     return now < run_time + kMaxBlockedDuration;
   };
-  SubmitDiskJob(std::move(read_disk), StartProgressReports(io_context_, respond, is_progressing));
+  const auto finish_job = [idle, respond = StartProgressReports(io_context_, respond,
+                                                                is_progressing)](QueryReply reply) {
+    idle->is_busy = false;
+    respond(std::move(reply));
+  };
+  idle->thread.Submit(CreateDiskJob(std::move(read_disk), finish_job));
 }
 
 void QueryServer::SubmitDiskJob(std::function<SharedBytes()> read_disk,

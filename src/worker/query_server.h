@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <list>
 #include <map>
 #include <set>
 #include <vector>
@@ -58,6 +59,11 @@ class QueryServer {
   }
 
  private:
+  struct LongJobThread {
+    bool is_busy = false;
+    JobThread thread{"fork_check"};
+  };
+
   Task<> RequestStop();
   // Updates `disk_errors_` for the reachable workers of `run`.
   void RecordDiskErrors(const RunStatus& run);
@@ -71,7 +77,7 @@ class QueryServer {
   void HandleQuery(InputsQuery query, const QueryResponder& respond);
   void HandleQuery(RosterQuery query, const QueryResponder& respond);
   void HandleQuery(ForkInventoryQuery query, const QueryResponder& respond);
-  void HandleQuery(const ForkQuery& query, const QueryResponder& respond) const;
+  void HandleQuery(const ForkQuery& query, const QueryResponder& respond);
   void HandleQuery(const ForkCheckQuery& query, const QueryResponder& respond);
   void HandleQuery(const ForkDataQuery& query, const QueryResponder& respond);
   void HandleQuery(const LeaseQuery& query, const QueryResponder& respond);
@@ -81,7 +87,8 @@ class QueryServer {
   std::function<void()> CreateDiskJob(std::function<SharedBytes()> read_disk,
                                       QueryResponder respond);
   void SubmitDiskJob(std::function<SharedBytes()> read_disk, const QueryResponder& respond);
-  // For a job that may read a whole corpus. It reports progress while it runs.
+  // For a job that may read a whole corpus, and so gets a thread of its own. It reports progress
+  // while it runs.
   void SubmitLongDiskJob(std::function<SharedBytes()> read_disk, const QueryResponder& respond);
   // Calls `on_collected` once the leaders have had the time to answer.
   void CollectStatus(std::function<void(const StatusReport&)> on_collected);
@@ -107,6 +114,7 @@ class QueryServer {
   std::chrono::steady_clock::time_point status_complete_time_;
   std::chrono::steady_clock::time_point status_expiry_time_;
   JobThread disk_thread_{"query"};
+  std::list<LongJobThread> long_job_threads_;
 };
 
 }  // namespace farpipe

@@ -12,8 +12,8 @@ constexpr std::chrono::seconds kReplayRetryInterval{10};
 
 std::string FindReplayDataError(const WorkerOptions& options, const ReplayState& replay) try {
   if (replay.run_index) {
-    OpenExistingRunInputs(CreateReplayConfig(options.config, *replay.run_index),
-                          options.state_directory);
+    const Config config = CreateReplayConfig(options.config, *replay.run_index);
+    OpenKnownInputs(config, options, {.data_digest = config.history.back().data_digest});
   }
   return "";
 } catch (const Error& error) {

@@ -256,9 +256,7 @@ void RunJoiner::AdoptRun(const Hello& hello) {
     } else if (has_other_runs || run.history.empty()) {
       RecordAdoptedRun(options.state_directory, run);
       // The next process compares its arguments with the history before it meets a peer.
-      for (const TokenFileList& list : data_loader_.peer_file_lists()) {
-        WriteTokenFileList(options.state_directory, list);
-      }
+      data_loader_.RecordPeerInputs();
     }
   } catch (const Error& error) {
     services_.console.PrintWarning(error.what());

@@ -1,0 +1,11 @@
+# F605: `--set data.train_weights=[]` on a single source was not recorded
+
+**Found by** an independent model's tests. A later `--set data.train=[A, B]` failed with "data.train_weights has 1 entries".
+
+**Cause.** A fork recorded its table only if the data's digest changed. That covers neither the weight of a single source nor a pattern with a weight of 0.
+
+**Fix.** A fork that names `data.train` or the weights also records its table if the number of weights changes.
+
+**Limit.** If the current fork has no commit yet and nothing else changes, both have one run ID, and `fork` says that it is the current run already.
+
+**Test.** `test_a_fork_records_that_a_single_source_has_no_weight`.
