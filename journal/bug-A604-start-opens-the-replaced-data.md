@@ -8,6 +8,8 @@
 
 **Wrong guess.** Always trying the fork's paths first would make a worker with a local copy read the bucket.
 
-**What remains** is [A607](bug-A607-silent-replaced-bucket.md).
+**Twin.** `fork` opened the base run's data to verify its table, on the client and on the workers, which took 306 s with a silent bucket. If `--set` names both `data.train` and `data.validation`, it now takes the recorded table, whose weights are still checked.
 
-**Tests.** `test_a_new_worker_does_not_download_the_replaced_corpus` and `test_a_restart_does_not_contact_the_replaced_bucket`.
+**Limit.** An empty worker opens its command's data before it asks for the run, so its command must name data that it can reach. So must a CONFIG that is passed to `fork`.
+
+**Tests.** `test_a_new_worker_does_not_download_the_replaced_corpus` and `test_a_fork_and_a_restart_do_not_need_the_replaced_bucket`.

@@ -4,8 +4,10 @@
 
 **Cause.** A fork recorded its table only if the data's digest changed. That covers neither the weight of a single source nor a pattern with a weight of 0.
 
-**Fix.** A fork that names `data.train` or the weights also records its table if the number of weights changes.
+**Fix.** A fork also records its table if it changes the number of weights.
+
+**Wrong guess.** The first version left out rollbacks, which then kept the abandoned weight. The tester's random forks showed that.
 
 **Limit.** If the current fork has no commit yet and nothing else changes, both have one run ID, and `fork` says that it is the current run already.
 
-**Test.** `test_a_fork_records_that_a_single_source_has_no_weight`.
+**Tests.** `test_a_fork_records_that_a_single_source_has_no_weight` and `test_a_rollback_removes_the_weight_of_a_single_source`.

@@ -203,12 +203,13 @@ class DataSelector {
       }
     }
     const Dataset& dataset = OpenSelection(selection);
-    for (const auto& [index, recorded] : unresolved_sources) {
+    for (const auto& entry : unresolved_sources) {
+      const size_t index = entry.first;
       SourcePaths& source = selection[index];
       // The files were re-sharded, or an earlier release has read them.
       const auto prefixes = ListPrefixes(dataset.GetStream(index), source.paths.size());
       const auto prefix = std::ranges::find_if(prefixes, [&](const FilePrefix& candidate) {
-        return IsKeptSource(kept, recorded, candidate.digest) &&
+        return IsKeptSource(kept, entry.second, candidate.digest) &&
                UsesPatterns(source.patterns, std::span(source.paths).first(candidate.file_count));
       });
       if (prefix != prefixes.end()) {

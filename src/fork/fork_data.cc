@@ -82,10 +82,15 @@ class DataSelector {
   }
 
   const DataConfig& FindTable(int run_index) {
-    if (!tables_.contains(run_index)) {
-      tables_[run_index] = FindTargetData(request_, history_, run_index);
+    const auto [entry, is_new] = tables_.try_emplace(run_index);
+    DataConfig& table = entry->second;
+    if (!is_new) return table;
+    // A fork that keeps no path does not wait for the replaced data, whose bucket may be silent.
+    if (IsOverridden(kTrainName) && IsOverridden(kValidationName) && file_data_.train.empty()) {
+      table = FindTargetData(request_, history_, run_index, /*verifies_table=*/false);
     }
-    return tables_[run_index];
+    if (table.train.empty()) table = FindTargetData(request_, history_, run_index);
+    return table;
   }
 
   // Returns the runs for which `has_value` holds, or none if the base or the current run is one.
@@ -383,11 +388,10 @@ class DataSelector {
 
   // The digest does not cover the weight of a single source, or a pattern with a weight of 0. But a
   // later fork that keeps data.train or data.train_weights depends on their number of entries.
-  bool ChangesTableSize() {
-    if (!IsOverridden(kTrainName) && !IsOverridden(kWeightsName)) return false;
-    const DataConfig table = GetRunTable(GetCurrentRunIndex(history_));
-    return !table.train.empty() &&
-           table.train_weights.size() != changes_.config.data.train_weights.size();
+  bool HasOtherWeightCount(const DataConfig& table) {
+    const DataConfig current = GetRunTable(GetCurrentRunIndex(history_));
+    return !table.train.empty() && !current.train.empty() &&
+           table.train_weights.size() != current.train_weights.size();
   }
 
   void SelectChangedData() {
@@ -400,9 +404,13 @@ class DataSelector {
           "validation loss is not comparable with the earlier one");
     }
     CompareChatTemplates();
-    changes_.data_overrides = HasData(current_, changes_.data.digest) && !ChangesTableSize()
-                                  ? current_.data_overrides
-                                  : ListDataSettings(changes_.config);
+    const bool may_change_weights =
+        IsOverridden(kWeightsName) || base_.data_overrides != current_.data_overrides;
+    changes_.data_overrides =
+        HasData(current_, changes_.data.digest) &&
+                !(may_change_weights && HasOtherWeightCount(changes_.config.data))
+            ? current_.data_overrides
+            : ListDataSettings(changes_.config);
   }
 
   void SelectBaseData() {
@@ -412,7 +420,10 @@ class DataSelector {
     }
     changes_.data = {*base_.data_digest, base_.mixture};
     changes_.data_overrides = current_.data_overrides;
-    if (HasSameData(base_, current_)) return;
+    if (HasSameData(base_, current_) && (base_.data_overrides == current_.data_overrides ||
+                                         !HasOtherWeightCount(FindTable(changes_.base_index)))) {
+      return;
+    }
     // The commands may name the abandoned data by now, so the fork needs paths of its own.
     const DataConfig& table = FindTable(changes_.base_index);
     if (table.train.empty()) {
@@ -439,16 +450,20 @@ class DataSelector {
 
 }  // namespace
 
-DataConfig FindTargetData(const ForkRequest& request, const RunHistory& history, int run_index) {
+DataConfig FindTargetData(const ForkRequest& request, const RunHistory& history, int run_index,
+                          bool verifies_table) {
   const RunData local =
-      FindRunData(history, run_index, request.record_directory, request.file_config.data);
+      verifies_table
+          ? FindRunData(history, run_index, request.record_directory, request.file_config.data)
+          : RunData{FindRecordedTable(history, run_index, request.record_directory)};
   // A CONFIG that opens the data here may have paths that no worker has.
   if (!request.query_workers || (local.is_verified && !request.record_directory.empty())) {
     return local.table;
   }
   DataConfig table = local.table;
-  for (const auto& [name, reply] :
-       request.query_workers({run_index, history.at(run_index).run_id})) {
+  for (const auto& [name, reply] : request.query_workers({.run_index = run_index,
+                                   .run_id = history.at(run_index).run_id,
+                                   .verifies_table = verifies_table})) {
     if (reply.is_verified) return ReadOverrides(reply.table).data;
     if (table.train.empty()) table = ReadOverrides(reply.table).data;
   }

@@ -41,7 +41,8 @@ struct ForkDataQuery {
   // Empty for FindRunData of that run. Otherwise the overrides for OpenForkFiles, with it as base.
   std::vector<std::string> fork_settings;
   KeptSettings kept;
-  FARPIPE_FIELDS(run_index, run_id, fork_settings, kept)
+  bool verifies_table = true;  // Otherwise FindRecordedTable replaces FindRunData.
+  FARPIPE_FIELDS(run_index, run_id, fork_settings, kept, verifies_table)
 };
 
 struct ForkDataReply {

@@ -105,8 +105,9 @@ ForkDataReply AnswerForkDataQuery(const WorkerOptions& options, const ForkDataQu
     AddRecordedMixtures(directory, history);
     if (query.fork_settings.empty()) {
       const RunData data =
-          options.stage > 0 ? RunData{FindRecordedTable(history, query.run_index, directory)}
-                            : FindRunData(history, query.run_index, directory, options.config.data);
+          options.stage > 0 || !query.verifies_table
+              ? RunData{FindRecordedTable(history, query.run_index, directory)}
+              : FindRunData(history, query.run_index, directory, options.config.data);
       if (!data.table.train.empty()) reply.table = ListDataSettings({.data = data.table});
       reply.is_verified = data.is_verified;
     } else if (options.stage <= 0) {

@@ -74,6 +74,14 @@ def test_a_fork_records_that_a_single_source_has_no_weight(run):
         "weight 1: web_*.bin, code_*.bin (2 files)"]
 
 
+def test_a_rollback_removes_the_weight_of_a_single_source(run):
+    directory = TrainedDirectory(run, select_sources("web"))
+    directory.fork({"data.train_weights": [3]})
+    directory.fork({"optimizer.learning_rate": 0.01}, 2, ["--parent-data"])
+    assert directory.fork(select_sources("web", "code")) == [
+        "weight 1: web_*.bin, code_*.bin (2 files)"]
+
+
 def test_a_file_that_appears_after_a_fork_of_paused_workers_is_ignored(run):
     write_shard(run.directory / "web_0.bin", generate_tokens(3000, 10))
     group = FixedAddressGroup(run, {**ENDLESS_RUN, **FIXED_STAGES, **select_sources("web")}, STAGES)

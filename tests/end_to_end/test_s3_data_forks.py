@@ -1,4 +1,4 @@
-"""A worker reads a fork's data in a bucket once, and does not read the data that it has replaced."""
+"""A worker reads the bucket data of a fork once, and does not read the replaced data."""
 
 import threading
 
@@ -49,21 +49,21 @@ def test_a_new_worker_does_not_download_the_replaced_corpus(run, s3):
     assert not any(map(is_scan, s3.requests))
 
 
-def test_a_restart_does_not_contact_the_replaced_bucket(run, s3):
+def test_a_fork_and_a_restart_do_not_need_the_replaced_bucket(run, s3):
     write_corpus(run, s3, block_count=2)
     group = start_cluster(run, select_corpus(s3.url))
-    step = group.fork("b", {"data.train": [str(run.directory / "train.bin")],
-                            "data.validation": [f"{run.directory}/corpus/val_0.bin"]})
-    group.wait_for_step("b", step + 1, run_count=2)
     group.stop_workers("a")
     s3.requests.clear()
-    step = max(len(group.read_commits(name)) for name in STAGES)
+    step = group.fork_paused(STAGES, {"data.train": [str(run.directory / "train.bin")],
+                                      "data.validation": [f"{run.directory}/corpus/val_0.bin"]})
     group.start_workers(STAGES)
     group.wait_for_step("b", step + 2, run_count=2)
-    assert not s3.requests
+    # A read-ahead from before the stop may be logged late, but each opening begins with a listing.
+    assert not any("list-type" in request.query for request in s3.requests)
 
 
-def test_the_check_of_an_interrupted_fork_blocks_no_client(run, s3):
+def test_the_check_of_an_interrupted_fork_blocks_no_client(run, s3, monkeypatch):
+    monkeypatch.setenv("FARPIPE_S3_TIMEOUT_MS", "3600000")  # No timeout ends the check.
     write_corpus(run, s3, block_count=8)
     group = start_cluster(run, {})
     is_blocked, is_released = threading.Event(), threading.Event()
@@ -75,11 +75,11 @@ def test_the_check_of_an_interrupted_fork_blocks_no_client(run, s3):
 
     s3.select_fault = block_worker_scan
     try:
-        # This client cannot reach the bucket, so only the worker reads it.
+        # This client has an invalid setting for the bucket, so only the worker reads it.
         client = run.start_process(
             ["fork", group.get_address("b"), *group.secret_option,
              *format_overrides(select_corpus(s3.url))], run.directory / "fork.log",
-            environment={"AWS_ENDPOINT_URL": "invalid"})
+            environment={"FARPIPE_S3_TIMEOUT_MS": "invalid"})
         wait_until(is_blocked.is_set, "the worker reads the corpus", [client])
         client.kill()
         client.wait()
