@@ -23,7 +23,7 @@ So its results from before it logged the commit count as anyone's, once a replay
 **Checks.** Of 60 simulated partitions, 54 had a wrong state, and none is rejected now. The tester's fuzzer ran 93 schedules on real workers, among them the seeds that had broken the first attempt.
 Of the 23 corrupt runs that the old rule rejected, 22 still are, and the other is of the last kind below. The one correct run that it rejected now passes.
 
-**Cost.** 45 bytes per `update` event, and about twice the memory in `verify` for each result.
+**Cost.** 44 bytes per `update` event. For a step of 8,192 microbatches, `verify` took 61 MiB and 1.3 s of CPU time instead of 38 MiB and 0.9 s.
 
 **Limits.** These correct runs are still rejected, because a corrupt one has the same logs:
 
