@@ -30,14 +30,20 @@ expired files follows the inventory's interval, and the copies of a `StateInfo` 
 These are single runs, and the two changes were not timed separately. Leaving the metrics of old checkpoints out of the inventory would also shorten it. That was
 rejected because a copy's header is written from the leader's order, and `verify` compares the header with the state.
 
-**Still open.** By estimate, about 10,000 checkpoints of one stage on one worker still exceed a frame.
-Mirrors, and copies of states above 2 million parameters, are still made one per round. A step's
-CPU time grows with the checkpoints: before the third fix, a tiny model on loaded cores went from 16 to 2 steps per second at 1,000. Reporting only the newest checkpoints is no fix, because the copy planner repairs and mirrors every
-retained snapshot. It needs reports in parts, and a leader whose rounds do not visit every snapshot.
+**Fourth fix.** About 10,000 checkpoints of one stage still exceeded a frame, and so would any other list without a bound: pins, steps, holders. `Router` now sends any packet above
+a frame in fragments, which the next hop joins, so no message can fail the frame's invariant. That is what was reverted below; it works now that the third fix has removed the cost.
+A base of megabytes was also beyond zstd's window, so each delta was as long as the first: 1.6 MB for 20,000 checkpoints. Above 256 KiB a delta uses long-distance matching, and that one takes under 4 KiB.
+[The architecture](../docs/architecture.md#message-sizes) lists every message with its bound.
+
+With 12,000 snapshots on the disks of three workers, two of them failed the invariant at their start. Now the run commits 0.7 steps per second (one run, a tiny model, three loaded cores).
+
+**What remains** is a cost, and belongs to A7. Each inventory and each round of a leader visits every checkpoint, so a step takes at least about 0.1 ms for each.
+Mirrors, and copies of states above 2 million parameters, are made one per round. Reporting only the newest checkpoints is no fix, because the copy planner repairs and mirrors every
+retained snapshot. It needs a leader whose rounds do not visit settled snapshots. No command limits the pins, and an inventory of about 250,000 checkpoints would exceed the 128 MiB of a joined message.
 
 **Tried and reverted.** Long deltas travelled in parts of 256 KiB. With 4,000 snapshots on overloaded cores, the run had still not
 finished after 40 s, and sessions timed out. The leader's event loop spent its time on copying, comparing and compressing whole
 inventories, mostly their metrics.
 
 **Tests.** `CommitUpdateTest.ABatchOfTheMostStagesFitsAFrame`; `test_retained_count.py`. `test_thousands_of_snapshots_do_not_stall_a_run`, whose
-directories already hold 4,000.
+directories already hold 4,000. `LongPacketTest`.

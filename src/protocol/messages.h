@@ -59,6 +59,17 @@ struct Bundle {
   FARPIPE_MESSAGE(Bundle, position, bytes)
 };
 
+// The most that a receiver allocates to join fragments, or to expand a delta or a bundle.
+inline constexpr size_t kMaxExpandedBytes = size_t{128} << 20;
+
+// A part of a serialized Packet that exceeds a frame. The next hop joins the parts.
+struct Fragment {
+  uint64_t offset = 0;
+  bool is_last = false;
+  Bytes bytes;
+  FARPIPE_MESSAGE(Fragment, offset, is_last, bytes)
+};
+
 using Message =
     std::variant<WorkerInfoUpdate, Gossip, CommitUpdate, CommitRequest, Shutdown, Subscription,
                  Chunk, ChunkAck, Inventory, Progress, Statistics, Assignment, CopyAssignment,
@@ -66,7 +77,7 @@ using Message =
                  DeltaRefusal, LinkCredit, JoinRequest, Referral, Bundle, StageTimes, StageShares,
                  HostingAssignment, PinUpdate, StopRequest, NetworkProbe, RunSummary, RelayedQuery,
                  RosterRequest, RosterUpdate, StoredStagesRequest, StoredStagesReply,
-                 FileListRequest, FileListBlock, DrainUpdate>;
+                 FileListRequest, FileListBlock, DrainUpdate, Fragment>;
 
 template <typename... Types>
 bool HoldsAnyOf(const Message& message) {

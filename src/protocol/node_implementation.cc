@@ -98,6 +98,7 @@ void Node::Implementation::DispatchPacket(Packet packet, const SharedBytes& payl
       [](const Referral&) {},
       [](const NetworkProbe&) {},
       [](const Bundle&) {},
+      [](const Fragment&) {},
       [](const Delta&) {},
       [](const DeltaRefusal&) {},
       [&](const Gossip& gossip) {

@@ -13,8 +13,8 @@ namespace {
 
 namespace fs = std::filesystem;
 
-// An Inventory takes about 350 to 550 bytes per checkpoint, and must fit kMaxFrameHeaderBytes. The
-// remainder is for pins and uncommitted steps.
+// Each inventory and each round of a leader visits every checkpoint, so more of them delay the
+// commits. See ComputeCheckpointScanInterval.
 constexpr int64_t kMaxRetainedCount = 1500;
 
 }  // namespace

@@ -40,7 +40,7 @@ std::vector<Packet> BundleCodec::Decode(const Bundle& bundle) {
     throw Error("malformed message: a bundle has position {}, expected {}", bundle.position,
                 position_);
   }
-  const Bytes encoding = Decompress(bundle.bytes, history_, kMaxFrameHeaderBytes);
+  const Bytes encoding = Decompress(bundle.bytes, history_, kMaxExpandedBytes);
   ExtendHistory(encoding);
   return Deserialize<std::vector<Packet>>(encoding, "bundle");
 }

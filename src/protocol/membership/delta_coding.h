@@ -11,10 +11,6 @@
 
 namespace farpipe {
 
-// Only a delta must fit a frame. An Inventory of thousands of checkpoints is larger, and compresses
-// to about a third.
-inline constexpr size_t kMaxDeltaCodedBytes = 4 * kMaxFrameHeaderBytes;
-
 // Compresses with `base`, which may be empty, as the dictionary.
 Bytes Compress(ByteSpan encoding, ByteSpan base, int zstd_level);
 // Throws Error if `compressed` is malformed, or expands to more than `max_size_bytes`.

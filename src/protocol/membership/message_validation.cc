@@ -92,6 +92,8 @@ class Validator {
 
   void Check(const Bundle& /*bundle*/) const { Require(false, "a bundle is nested"); }
 
+  void Check(const Fragment& /*fragment*/) const { Require(false, "a fragment is nested"); }
+
   void Check(const StateInfo& info) const {
     // The initial state is ordered without a description.
     Require(info.run_id == context_.options.run_id || info == StateInfo(),

@@ -64,6 +64,12 @@ std::vector<Packet> Router::OnFrame(const WorkerName& peer, const Frame& frame) 
   std::vector<Packet> packets;
   packets.push_back(Deserialize<Packet>(frame.header.span(), "frame header"));
   Session* session = FindOrNull(sessions_, peer);
+  if (const auto* fragment = std::get_if<Fragment>(&packets.front().message)) {
+    std::optional<Packet> packet =
+        session != nullptr ? session->assembler.AddFragment(*fragment) : std::nullopt;
+    if (!packet) return {};
+    packets.front() = *std::move(packet);
+  }
   if (const auto* bundle = std::get_if<Bundle>(&packets.front().message)) {
     if (session == nullptr) return {};
     packets = session->decoder.Decode(*bundle);
@@ -249,6 +255,12 @@ LinkThroughputs Router::ListLinkThroughputs() const {
 void Router::Transmit(const WorkerName& peer, const Packet& packet, SharedBytes payload,
                       const char* traffic_kind, const WorkerName& counted_name) {
   Frame frame{SharedBytes(Serialize(packet)), std::move(payload)};
+  if (frame.header.size() > kMaxFrameHeaderBytes) {
+    for (Fragment& fragment : SplitIntoFragments(frame.header.span())) {
+      Transmit(peer, Packet{.message = std::move(fragment)}, {}, traffic_kind, counted_name);
+    }
+    return;
+  }
   if (const WorkerInfo* record = membership_.FindRecord(counted_name)) {
     // Each hop shortens the waypoints, which must not change the bytes of the object's own kind.
     size_t route_bytes = 0;

@@ -6,6 +6,7 @@
 #include "protocol/context.h"
 #include "protocol/membership/bundle_coding.h"
 #include "protocol/membership/dialer.h"
+#include "protocol/membership/fragment_coding.h"
 #include "protocol/membership/gateway_pool.h"
 #include "protocol/membership/link_queue.h"
 #include "protocol/membership/membership.h"
@@ -26,6 +27,7 @@ class Router {
     Time next_report_time = Time::min();
     BundleCodec encoder;
     BundleCodec decoder;
+    FragmentAssembler assembler;
   };
 
   Router(Context& context, const Membership& membership, Dialer& dialer)

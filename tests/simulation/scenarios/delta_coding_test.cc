@@ -50,7 +50,7 @@ TEST_F(DeltaCodingTest, AMalformedDeltaIsAnError) {
   truncated.bytes.pop_back();
   EXPECT_THROW(decoder_.Decode("leader", truncated, {}), Error);
   EXPECT_THROW(decoder_.Decode("leader", {whole_.type + 1, 0, whole_.bytes}, {}), Error);
-  const Bytes oversized(kMaxDeltaCodedBytes + 1);
+  const Bytes oversized(kMaxExpandedBytes + 1);
   EXPECT_THROW(decoder_.Decode("leader", EncodeDelta(whole_.type, oversized, {}), {}), Error);
 }
 
