@@ -105,12 +105,13 @@ bool Drainer::AreSharedFilesHandedOver() const {
   const std::set<InputReference> inputs = ListHeldInputs(members);
   const WorkerInfo* self = overlay_.membership().FindRecord(context_.GetName());
   return std::ranges::all_of(ListFileHolders(members), [&](const auto& entry) {
-    const auto& [key, holders] = entry;
+    const SharedFileKey& key = entry.first;
+    const WorkerList& holders = *entry.second;
     if (!ContainsValue(holders, self) || key.kind == SharedFileKind::kPinnedLog) return true;
     if (key.kind == SharedFileKind::kPinnedState) {
       const auto is_verifying = [&, id = key.GetPinKey()](const WorkerInfo* holder) {
         return CanTakeHandover(*holder) &&
-               holder->shared_files.IsPending(PendingPin::Cause::kUnverified, id);
+               holder->shared_files->IsPending(PendingPin::Cause::kUnverified, id);
       };
       return FindMirrorTarget(key, holders, members) == nullptr &&
              std::ranges::none_of(holders, is_verifying);

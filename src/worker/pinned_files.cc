@@ -24,15 +24,25 @@ StateInfo ParseReceivedInfo(const SharedFileKey& key, Digest run_id,
 
 }  // namespace
 
-SharedFileKey PinnedFiles::GetLogKey(int run_index, Step step) {
-  if (!log_keys_.contains({run_index, step.value()})) {
-    ReadLog({SharedFileKind::kPinnedLog, run_index, step.value()});
+std::string PinnedFiles::EncodeLog(int run_index, const std::set<Step>& steps) {
+  const std::vector<CommitRecord> commits = reader_.SelectRun(run_index).ReadIntactCommits(
+      GetLastSharedStep(history_, run_index) + 1, *steps.rbegin());
+  std::string content;
+  DigestBuilder digest;
+  auto commit = commits.begin();
+  for (const Step step : steps) {
+    for (; commit != commits.end() && commit->step <= step; ++commit) {
+      const Bytes encoding = Serialize(*commit);
+      digest.Append(encoding);
+      content += AsText(encoding);
+    }
+    log_keys_[{run_index, step.value()}] = {
+        SharedFileKind::kPinnedLog, run_index, step.value(), 0, digest.GetDigest(), content.size()};
   }
-  return log_keys_.at({run_index, step.value()});
+  return content;
 }
 
-void PinnedFiles::AddStates(int run_index, const CommitRecord& commit) {
-  const StoreReader reader = reader_.SelectRun(run_index);
+void PinnedFiles::AddStates(const StoreReader& reader, int run_index, const CommitRecord& commit) {
   StateInfo info;
   info.step = commit.step;
   for (; info.stage.value() < std::ssize(commit.state_digests); ++info.stage) {
@@ -49,19 +59,46 @@ void PinnedFiles::AddStates(int run_index, const CommitRecord& commit) {
   }
 }
 
+std::set<Step> PinnedFiles::AddRunFiles(int run_index, const std::set<Step>& steps,
+                                        std::set<SharedFileKey>& keys) {
+  const StoreReader reader = reader_.SelectRun(run_index);
+  std::set<Step> unlogged_steps;
+  std::set<Step> new_steps;
+  std::vector<CommitRecord> commits;  // Consecutive, and of one segment.
+  for (const Step step : steps) {
+    if (commits.empty() || commits.back().step < step) {
+      const Step segment_end = CommitLog::GetSegmentStart(step) + CommitLog::kStepsPerSegment;
+      commits = reader.ReadCommits(step, *std::prev(steps.lower_bound(segment_end)) - step + 1);
+    }
+    if (commits.empty()) {
+      unlogged_steps.insert(step);
+      continue;
+    }
+    AddStates(reader, run_index, commits.at(step - commits.front().step));
+    if (!log_keys_.contains({run_index, step.value()})) new_steps.insert(step);
+  }
+  if (!new_steps.empty()) EncodeLog(run_index, new_steps);
+  for (const Step step : steps) {
+    if (!unlogged_steps.contains(step)) keys.insert(log_keys_.at({run_index, step.value()}));
+  }
+  return unlogged_steps;
+}
+
 void PinnedFiles::AddFiles(const PinSet& pins, SharedFileList& list) {
+  std::map<int, std::set<Step>> steps_by_run;
+  for (const Pin& pin : ListActivePins(pins)) {
+    const Step step(pin.step);
+    if (pin.run_index >= 0 && pin.run_index < GetCurrentRunIndex(history_) &&
+        !IsInLine(history_, pin.run_index, step)) {
+      steps_by_run[FindComputingRun(history_, pin.run_index, step)].insert(step);
+    }
+  }
   std::set<SharedFileKey>& keys = list.keys;
   std::set<StepId> unlogged_steps;
   states_.clear();
-  for (int pin_run_index = 0; pin_run_index < GetCurrentRunIndex(history_); ++pin_run_index) {
-    for (const Step step : ListAbandonedPins(pins, history_, pin_run_index)) {
-      const int run_index = FindComputingRun(history_, pin_run_index, step);
-      const std::vector<CommitRecord> commits = reader_.SelectRun(run_index).ReadCommits(step, 1);
-      if (commits.empty()) unlogged_steps.insert({run_index, step});
-      for (const CommitRecord& commit : commits) {
-        if (keys.insert(GetLogKey(run_index, step)).second) AddStates(run_index, commit);
-      }
-    }
+  for (const auto& [run_index, steps] : steps_by_run) {
+    for (const Step step : AddRunFiles(run_index, steps, keys))
+      unlogged_steps.insert({run_index, step});
   }
   for (const auto& [key, state] : states_) {
     if (!damaged_keys_.contains(key)) keys.insert(key);
@@ -113,17 +150,20 @@ void PinnedFiles::DiscardPartialState(Store& store) {
 }
 
 std::string PinnedFiles::ReadLog(const SharedFileKey& key) {
-  const Bytes content = Serialize(
-      reader_.SelectRun(key.run_index)
-          .ReadIntactCommits(GetLastSharedStep(history_, key.run_index) + 1, Step(key.step)));
-  log_keys_[{key.run_index, key.step}] = {key.kind, key.run_index,          key.step,
-                                          0,        ComputeDigest(content), content.size()};
-  return std::string(AsText(content));
+  return EncodeLog(key.run_index, {Step(key.step)});
 }
 
 void PinnedFiles::WriteLog(Store& store, const SharedFileKey& key, ByteSpan content) const {
-  store.AddRunCommits(key.run_index,
-                      Deserialize<std::vector<CommitRecord>>(content, "commits of a pinned step"));
+  std::vector<CommitRecord> commits;
+  try {
+    Decoder decoder(content, "commits of a pinned step");
+    while (commits.empty() || commits.back().step < Step(key.step)) {
+      serialization::ReadValue(decoder, commits.emplace_back());
+    }
+  } catch (const Error& error) {
+    throw DamageError("the received commit log lacks pinned step {}: {}", key.step, error.what());
+  }
+  store.AddRunCommits(key.run_index, commits);
   if (!reader_.SelectRun(key.run_index).ReadCommits(Step(key.step), 1).empty()) return;
   throw DamageError("the received commit log lacks pinned step {}", key.step);
 }

@@ -23,7 +23,8 @@ class PinnedFiles {
   void WriteStateBlock(Store& store, const SharedFileKey& key, uint64_t offset,
                        std::span<const SharedBytes> parts);
   void DiscardPartialState(Store& store);
-  // The abandoned commits up to the pinned step are transferred as one serialized value.
+  // The abandoned commits up to the pinned step are transferred as a concatenation of their
+  // encodings, so that one pass computes the digests of all pins.
   std::string ReadLog(const SharedFileKey& key);
   void WriteLog(Store& store, const SharedFileKey& key, ByteSpan content) const;
 
@@ -33,13 +34,17 @@ class PinnedFiles {
     std::filesystem::path path;
   };
 
-  SharedFileKey GetLogKey(int run_index, Step step);
-  void AddStates(int run_index, const CommitRecord& commit);
+  // Reads the log up to the last of `steps`, returns it, and updates their `log_keys_`.
+  std::string EncodeLog(int run_index, const std::set<Step>& steps);
+  // Returns those of `steps` whose commits are missing.
+  std::set<Step> AddRunFiles(int run_index, const std::set<Step>& steps,
+                             std::set<SharedFileKey>& keys);
+  void AddStates(const StoreReader& reader, int run_index, const CommitRecord& commit);
 
   const StoreReader reader_;
   const RunHistory history_;
   std::map<SharedFileKey, State> states_;                      // As of the last AddFiles.
-  std::map<std::pair<int, int64_t>, SharedFileKey> log_keys_;  // As of the last ReadLog of each.
+  std::map<std::pair<int, int64_t>, SharedFileKey> log_keys_;  // As of the last EncodeLog of each.
   std::set<SharedFileKey> damaged_keys_;  // AddFiles omits them until a copy replaces the file.
   std::map<SharedFileKey, CheckpointReader> state_readers_;
   std::optional<CheckpointWriter> writer_;

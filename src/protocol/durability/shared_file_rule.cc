@@ -5,18 +5,54 @@
 
 namespace farpipe {
 
-std::map<SharedFileKey, WorkerList> ListFileHolders(const WorkerList& members) {
-  std::map<SharedFileKey, WorkerList> holders;
+std::map<SharedFileKey, SharedValue<WorkerList>> ListFileHolders(const WorkerList& members) {
+  // A set of the members' lists: that at `parent_index`, and `list`. The first is empty.
+  struct ListSet {
+    size_t parent_index = 0;
+    const SharedFileList* list = nullptr;
+  };
+  std::vector<ListSet> sets(1);
+  std::map<SharedFileKey, size_t> set_indexes;  // The lists that have each key.
+  std::set<const SharedFileList*> visited_lists;
   for (const WorkerInfo* member : members) {
-    for (const SharedFileKey& key : member->shared_files.keys) holders[key].push_back(member);
+    const SharedFileList* list = &*member->shared_files;
+    if (!visited_lists.insert(list).second) continue;
+    std::map<size_t, size_t> child_indexes;
+    auto position = set_indexes.begin();
+    for (const SharedFileKey& key : list->keys) {
+      position = set_indexes.try_emplace(position, key);
+      const auto [child, is_new] = child_indexes.try_emplace(position->second, sets.size());
+      if (is_new) sets.push_back({position->second, list});
+      position++->second = child->second;
+    }
+  }
+  std::map<size_t, SharedValue<WorkerList>> holders_by_set;
+  std::map<SharedFileKey, SharedValue<WorkerList>> holders;
+  for (const auto& [key, set_index] : set_indexes) {
+    const auto [entry, is_new] = holders_by_set.try_emplace(set_index);
+    if (is_new) {
+      std::set<const SharedFileList*> lists;
+      for (size_t index = set_index; index != 0; index = sets[index].parent_index) {
+        lists.insert(sets[index].list);
+      }
+      WorkerList workers = members;
+      std::erase_if(workers,
+                    [&](const auto* member) { return !lists.contains(&*member->shared_files); });
+      entry->second = SharedValue(std::move(workers));
+    }
+    holders.emplace_hint(holders.end(), key, entry->second);
   }
   return holders;
 }
 
 std::set<InputReference> ListHeldInputs(const WorkerList& workers) {
   std::set<InputReference> inputs;
+  const SharedFileList* previous_list = nullptr;
   for (const WorkerInfo* worker : workers) {
-    inputs.insert(worker->shared_files.inputs.begin(), worker->shared_files.inputs.end());
+    const SharedFileList* list = &*worker->shared_files;
+    if (std::exchange(previous_list, list) != list) {
+      inputs.insert(list->inputs.begin(), list->inputs.end());
+    }
   }
   return SelectEffectiveReferences(inputs);
 }
@@ -51,13 +87,14 @@ AbandonedPinStatus GetAbandonedPinStatus(const Context& context, const WorkerLis
   AbandonedPinStatus status;
   std::map<PinKey, std::set<int>> held_stages;
   std::set<PinKey> logged_steps;
-  for (auto& [key, holders] : ListFileHolders(members)) {
+  for (const auto& [key, all_holders] : ListFileHolders(members)) {
     const PinKey id = key.GetPinKey();
     if (key.kind == SharedFileKind::kPinnedLog) logged_steps.insert(id);
     if (key.kind != SharedFileKind::kPinnedState) continue;
     held_stages[id].insert(key.stage_index);
+    WorkerList holders = *all_holders;
     std::erase_if(holders, [&](const WorkerInfo* holder) {
-      return holder->shared_files.IsPending(PendingPin::Cause::kUnverified, id);
+      return holder->shared_files->IsPending(PendingPin::Cause::kUnverified, id);
     });
     if (!IsMirrored(holders, members)) status.unmirrored_steps.emplace(key.step);
   }
@@ -68,7 +105,7 @@ AbandonedPinStatus GetAbandonedPinStatus(const Context& context, const WorkerLis
     if (std::ssize(held_stages[id]) == context.GetStageCount()) continue;
     status.is_complete = false;
     const bool is_pending = std::ranges::any_of(working, [&](const WorkerInfo* worker) {
-      const SharedFileList& files = worker->shared_files;
+      const SharedFileList& files = *worker->shared_files;
       return files.pin_count.value_or(pin_count) != pin_count ||
              (files.IsPending(PendingPin::Cause::kUnlogged, id) && logged_steps.contains(id));
     });

@@ -7,7 +7,9 @@
 
 namespace farpipe {
 
-std::map<SharedFileKey, WorkerList> ListFileHolders(const WorkerList& members);
+// The holders are in the order of `members`. Files with the same holders share one list, and
+// members that share a SharedFileList cost as much as one.
+std::map<SharedFileKey, SharedValue<WorkerList>> ListFileHolders(const WorkerList& members);
 
 // Returns SelectEffectiveReferences of the inputs that `workers` hold. A disk without all those of
 // the working disks cannot export, so its checkpoints do not count for its site.

@@ -11,24 +11,23 @@ constexpr size_t kBlockBytes = size_t{32} << 10;
 
 bool FileListFetcher::CompleteRecord(const WorkerName& peer, const EncodedLinkState& encoded,
                                      LinkStateRecord& record) {
-  SharedFileList& list = record.worker_info.shared_files;
-  if (list.keys.empty() || list.keys.begin()->kind != SharedFileKind::kList) return true;
-  const SharedFileKey key = *list.keys.begin();
-  const std::shared_ptr<const Bytes> known = membership_.FindFileList(key.digest);
-  const Bytes* bytes = known.get();
-  if (bytes == nullptr) {
-    Fetch& fetch = fetches_.try_emplace(key.digest, Fetch{key.size_bytes}).first->second;
-    if (fetch.received.size() < fetch.size_bytes) {
-      EncodedLinkState& waiting = fetch.records[encoded.name];
-      if (encoded.sequence >= waiting.sequence) waiting = encoded;
-      if (context_.now >= fetch.request_time + kRefreshInterval) {
-        RequestBlock(peer, key.digest, fetch);
-      }
-      return false;
-    }
-    bytes = &fetch.received;
+  SharedValue<SharedFileList>& list = record.worker_info.shared_files;
+  if (list->keys.empty() || list->keys.begin()->kind != SharedFileKind::kList) return true;
+  const SharedFileKey key = *list->keys.begin();
+  if (const auto known = membership_.FindFileList(key.digest)) {
+    list = known->list;
+    return true;
   }
-  list = Deserialize<SharedFileList>(*bytes, "list of shared files");
+  Fetch& fetch = fetches_.try_emplace(key.digest, Fetch{key.size_bytes}).first->second;
+  if (fetch.received.size() < fetch.size_bytes) {
+    EncodedLinkState& waiting = fetch.records[encoded.name];
+    if (encoded.sequence >= waiting.sequence) waiting = encoded;
+    if (context_.now >= fetch.request_time + kRefreshInterval) {
+      RequestBlock(peer, key.digest, fetch);
+    }
+    return false;
+  }
+  list = SharedValue(Deserialize<SharedFileList>(fetch.received, "list of shared files"));
   return true;
 }
 
@@ -39,10 +38,10 @@ void FileListFetcher::RequestBlock(const WorkerName& peer, Digest digest, Fetch&
 
 // Without the list, this worker has a later record, which it floods.
 void FileListFetcher::OnRequest(const WorkerName& peer, const FileListRequest& request) {
-  const std::shared_ptr<const Bytes> list = membership_.FindFileList(request.digest);
-  if (list == nullptr || request.offset >= list->size()) return;
-  const ByteSpan block =
-      ByteSpan(*list).subspan(request.offset, std::min(kBlockBytes, list->size() - request.offset));
+  const auto list = membership_.FindFileList(request.digest);
+  if (list == nullptr || request.offset >= list->encoding.size()) return;
+  const ByteSpan rest = ByteSpan(list->encoding).subspan(request.offset);
+  const ByteSpan block = rest.first(std::min(kBlockBytes, rest.size()));
   router_.Send(peer, FileListBlock{request.digest, request.offset, {block.begin(), block.end()}});
 }
 

@@ -209,7 +209,9 @@ void LinkState::SetHostCondition(float speed, const std::map<Stage, std::string>
 }
 
 void LinkState::SetSharedFiles(const SharedFileList& files) {
-  own_record_changed_ |= std::exchange(own_record_.shared_files, files) != files;
+  if (*own_record_.shared_files == files) return;
+  own_record_.shared_files = SharedValue(files);
+  own_record_changed_ = true;
 }
 
 void LinkState::SetExcluded(std::set<WorkerName> excluded) {

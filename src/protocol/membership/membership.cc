@@ -70,32 +70,45 @@ bool Membership::Merge(const LinkStateRecord& link_state) {
   entry.key() = member.record.name;
   members_.insert(std::move(entry));
   has_new_member_ |= !std::exchange(member.has_record, true);
-  member.record_digest = ComputeDigest(Serialize(link_state));
-  AbridgeRecord(link_state);
+  AbridgeRecord(link_state, member);
   ReplaceEdges(member, link_state.neighbors);
   return true;
 }
 
-void Membership::AbridgeRecord(const LinkStateRecord& link_state) {
-  constexpr size_t kMaxFloodedFileCount = 64;
-  const SharedFileList& list = link_state.worker_info.shared_files;
-  if (list.inputs.size() + list.keys.size() <= kMaxFloodedFileCount) {
-    abridged_records_.erase(link_state.worker_info.name);
-    return;
+std::shared_ptr<const Membership::LongFileList> Membership::InternFileList(
+    const SharedValue<SharedFileList>& list) const {
+  for (const auto& [name, abridged] : abridged_records_) {
+    if (&*abridged.file_list->list == &*list) return abridged.file_list;
   }
-  Bytes bytes = Serialize(list);
-  const SharedFileKey key{
-      .kind = SharedFileKind::kList, .digest = ComputeDigest(bytes), .size_bytes = bytes.size()};
-  std::shared_ptr<const Bytes> file_list = FindFileList(key.digest);
-  if (!file_list) file_list = std::make_shared<const Bytes>(std::move(bytes));
-  LinkStateRecord abridged = link_state;
-  abridged.worker_info.shared_files = {.keys = {key}};
-  abridged_records_[link_state.worker_info.name] = {file_list, key.digest, Serialize(abridged)};
+  Bytes encoding = Serialize(list);
+  const Digest digest = ComputeDigest(encoding);
+  if (auto known = FindFileList(digest)) return known;
+  return std::make_shared<const LongFileList>(LongFileList{list, std::move(encoding), digest});
 }
 
-std::shared_ptr<const Bytes> Membership::FindFileList(Digest digest) const {
+void Membership::AbridgeRecord(const LinkStateRecord& link_state, Member& member) {
+  constexpr size_t kMaxFloodedFileCount = 64;
+  const SharedValue<SharedFileList>& list = link_state.worker_info.shared_files;
+  if (list->inputs.size() + list->keys.size() + list->pending_pins.size() <= kMaxFloodedFileCount) {
+    abridged_records_.erase(member.record.name);
+    member.record_digest = ComputeDigest(Serialize(link_state));
+    return;
+  }
+  const std::shared_ptr<const LongFileList> file_list = InternFileList(list);
+  member.record.shared_files = file_list->list;
+  const SharedFileKey key{.kind = SharedFileKind::kList,
+                          .digest = file_list->digest,
+                          .size_bytes = file_list->encoding.size()};
+  LinkStateRecord abridged = link_state;
+  abridged.worker_info.shared_files = SharedValue(SharedFileList{.keys = {key}});
+  Bytes encoding = Serialize(abridged);
+  member.record_digest = ComputeDigest(encoding);
+  abridged_records_[member.record.name] = {file_list, std::move(encoding)};
+}
+
+std::shared_ptr<const Membership::LongFileList> Membership::FindFileList(Digest digest) const {
   for (const auto& [name, abridged] : abridged_records_) {
-    if (abridged.file_list_digest == digest) return abridged.file_list;
+    if (abridged.file_list->digest == digest) return abridged.file_list;
   }
   return nullptr;
 }

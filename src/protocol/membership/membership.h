@@ -41,8 +41,14 @@ class Membership {
   const WorkerInfo* FindRecord(const WorkerName& name) const;
   // Whether Merge would store the record.
   bool IsNewer(const WorkerName& name, uint64_t sequence, uint64_t incarnation) const;
-  // Returns the serialized SharedFileList that a stored record sends as `digest`, or null.
-  std::shared_ptr<const Bytes> FindFileList(Digest digest) const;
+  // A WorkerInfo::shared_files that is too long to be flooded; see FileListFetcher.
+  struct LongFileList {
+    SharedValue<SharedFileList> list;
+    Bytes encoding;
+    Digest digest;  // Of `encoding`.
+  };
+  // Returns the list that a stored record sends as `digest`, or null.
+  std::shared_ptr<const LongFileList> FindFileList(Digest digest) const;
   // These three require a stored record of `name`.
   EncodedLinkState EncodeRecord(const WorkerName& name) const;
   size_t CountNeighbors(const WorkerName& name) const { return members_.at(name)->edges.size(); }
@@ -101,16 +107,16 @@ class Membership {
     const WorkerName* next_hop = nullptr;
   };
 
-  // A record whose WorkerInfo::shared_files is too long to be flooded; see FileListFetcher.
   struct AbridgedRecord {
-    std::shared_ptr<const Bytes> file_list;
-    Digest file_list_digest;
-    Bytes record;  // The LinkStateRecord with that digest instead.
+    std::shared_ptr<const LongFileList> file_list;
+    Bytes record;  // The LinkStateRecord with the list's digest instead.
   };
 
   Member* FindMember(std::string_view name) const;
   Member& InternMember(const WorkerName& name);
-  void AbridgeRecord(const LinkStateRecord& link_state);
+  std::shared_ptr<const LongFileList> InternFileList(const SharedValue<SharedFileList>& list) const;
+  // Also sets the member's `record_digest`.
+  void AbridgeRecord(const LinkStateRecord& link_state, Member& member);
   void ReplaceEdges(Member& member, const std::vector<WorkerName>& names);
   void ComputeRoutes(const std::set<WorkerName>& excluded);
   void EvictUnreachable(Time now);

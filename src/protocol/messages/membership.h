@@ -8,6 +8,7 @@
 #include <string>
 #include <vector>
 
+#include "base/shared_value.h"
 #include "config/run_history.h"
 #include "protocol/host.h"
 #include "protocol/messages/message_fields.h"
@@ -80,9 +81,9 @@ struct WorkerInfo {
   int64_t train_token_count = 0;                // Of its data; 0 without data.
   MachineId machine_id = kUnsharedMachine;
   std::optional<JobFailure> job_failure;
-  std::string data_error;             // See Context::data_error.
-  SharedFileList shared_files;        // On its disk.
-  std::vector<Stage> standby_stages;  // See Context::standby_stages.
+  std::string data_error;                    // See Context::data_error.
+  SharedValue<SharedFileList> shared_files;  // On its disk. Equal long lists are stored once.
+  std::vector<Stage> standby_stages;         // See Context::standby_stages.
   // At most one, and none if it would be empty, which saves its size in most records.
   std::vector<RetentionReport> retention_reports;
   uint32_t evidence_version = 0;       // See Context::evidence_version.

@@ -2,11 +2,9 @@
 
 // Names what `export` and `fork` need besides the current run's checkpoints and commit log.
 
-#include <algorithm>
 #include <optional>
 #include <set>
 #include <utility>
-#include <vector>
 
 #include "base/digest.h"
 #include "data/input_reference.h"
@@ -48,25 +46,23 @@ struct PendingPin {
   Cause cause = Cause::kUnlogged;
   PinKey key;
   FARPIPE_FIELDS(cause, key)
-  bool operator==(const PendingPin&) const = default;
+  auto operator<=>(const PendingPin&) const = default;
 };
 
 // What one disk holds.
 struct SharedFileList {
   std::set<InputReference> inputs;  // SelectEffectiveReferences of those with an intact object.
   std::set<SharedFileKey> keys;
-  std::vector<PendingPin> pending_pins;
+  std::set<PendingPin> pending_pins;
   // In a fork: the version of the pins that `keys` cover. FileReplicator sets it.
   std::optional<uint32_t> pin_count;
   FARPIPE_FIELDS(inputs, keys, pending_pins, pin_count)
   bool operator==(const SharedFileList&) const = default;
 
   bool IsPending(PendingPin::Cause cause, PinKey key) const {
-    return std::ranges::find(pending_pins, PendingPin{cause, key}) != pending_pins.end();
+    return pending_pins.contains({cause, key});
   }
-  void AddPendingPin(PendingPin::Cause cause, PinKey key) {
-    if (!IsPending(cause, key)) pending_pins.push_back({cause, key});
-  }
+  void AddPendingPin(PendingPin::Cause cause, PinKey key) { pending_pins.insert({cause, key}); }
 };
 
 }  // namespace farpipe

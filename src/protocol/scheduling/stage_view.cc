@@ -87,7 +87,7 @@ void StageView::CollectStates(const Context& context, const Ledger& ledger,
     if (holder.hosted_stages.empty() && !inventory.checkpoints.empty()) {
       stageless_holders.push_back(holder.name);
     }
-    const bool can_export = holder.disk_error.empty() && holder.shared_files.inputs == inputs;
+    const bool can_export = holder.disk_error.empty() && holder.shared_files->inputs == inputs;
     const std::set unconfirmed_steps(inventory.unconfirmed_steps.begin(),
                                      inventory.unconfirmed_steps.end());
     for (const CheckpointEntry& entry : inventory.checkpoints) {

@@ -15,6 +15,12 @@ constexpr Duration kListInterval = seconds(5);
 constexpr Duration kPeerInputTimeout = seconds(2);
 // A scan visits every member, and a large cluster's membership changes often.
 constexpr int kScanDelayFactor = 16;
+// A listing reads the header or the commit of each key, while the checkpoints wait for the disk.
+constexpr Duration kListIntervalPerKey = milliseconds(5);
+constexpr int64_t kMaxPromptKeyCount = 256;
+// While this many copies remain, only the periodic listing publishes those that have arrived. Every
+// worker fetches and scans each published list.
+constexpr size_t kMinCopyBatchSize = 16;
 
 // No checkpoint has the default step, so the key of a file is never that of a state.
 StateInfo CreateFileInfo(const SharedFileKey& key) {
@@ -23,9 +29,20 @@ StateInfo CreateFileInfo(const SharedFileKey& key) {
   return info;
 }
 
-bool IsLogOf(const SharedFileKey& log, const SharedFileKey& state) {
-  return log.kind == SharedFileKind::kPinnedLog && log.run_index == state.run_index &&
-         log.step == state.step;
+size_t CountLongestList(const WorkerList& members) {
+  size_t key_count = 0;
+  for (const WorkerInfo* member : members) {
+    key_count = std::max(key_count, member->shared_files->keys.size());
+  }
+  return key_count;
+}
+
+// Returns the log of the pin of `state` among `keys`, or null.
+const SharedFileKey* FindLog(const std::set<SharedFileKey>& keys, const SharedFileKey& state) {
+  const auto log = keys.lower_bound({SharedFileKind::kPinnedLog, state.run_index, state.step});
+  const bool is_found = log != keys.end() && log->kind == SharedFileKind::kPinnedLog &&
+                        log->GetPinKey() == state.GetPinKey();
+  return is_found ? &*log : nullptr;
 }
 
 }  // namespace
@@ -79,6 +96,9 @@ bool FileReplicator::IsUnverified(const SharedFileKey& key) const {
 
 // Each change is flooded, so the unverified steps shrink only when the last one is verified.
 void FileReplicator::PublishList() {
+  unverified_keys_ = disk_list_.keys;
+  std::erase_if(unverified_keys_,
+                std::not_fn(std::bind_front(&FileReplicator::IsUnverified, this)));
   SharedFileList list = disk_list_;
   std::erase_if(list.keys, [&](const SharedFileKey& key) { return retry_times_.contains(key); });
   const bool has_unverified_key =
@@ -100,11 +120,11 @@ void FileReplicator::PublishList() {
 }
 
 void FileReplicator::VerifyNextBlock() {
-  const auto key = std::ranges::find_if(disk_list_.keys, [&](const SharedFileKey& candidate) {
+  const auto key = std::ranges::find_if(unverified_keys_, [&](const SharedFileKey& candidate) {
     const Time* retry_time = FindOrNull(retry_times_, candidate);
-    return IsUnverified(candidate) && (retry_time == nullptr || context_.now >= *retry_time);
+    return retry_time == nullptr || context_.now >= *retry_time;
   });
-  if (is_verifying_ || key == disk_list_.keys.end()) return;
+  if (is_verifying_ || key == unverified_keys_.end()) return;
   is_verifying_ = true;
   const uint64_t offset = verified_bytes_[*key];
   const uint64_t size_bytes =
@@ -116,8 +136,11 @@ void FileReplicator::VerifyNextBlock() {
               verified_bytes_[key] = end;
               if (end < key.size_bytes) return;
               unread_keys_.erase(key);
-              retry_times_.erase(key);
-              PublishList();
+              unverified_keys_.erase(key);
+              // The keys of `retry_times_` are not published.
+              if (retry_times_.erase(key) > 0 || unverified_keys_.size() <= retry_times_.size()) {
+                PublishList();
+              }
             });
 }
 
@@ -147,8 +170,7 @@ void FileReplicator::WriteBlock(const SharedFileKey& key,
           verified_bytes_[key] = 0;  // A state counts once VerifyNextBlock has read it back.
           if (key.kind == SharedFileKind::kPinnedState) unread_keys_.insert(key);
           retry_times_.erase(key);
-          copy_.reset();
-          RequestRefresh();
+          OnFileReceived(key);
         };
       },
       [this, write](const std::string& error) {
@@ -156,6 +178,18 @@ void FileReplicator::WriteBlock(const SharedFileKey& key,
         write->Close(Status::kFailed);
         disk_.ReportWriteError(error);
       });
+}
+
+void FileReplicator::OnFileReceived(const SharedFileKey& key) {
+  received_keys_.insert(key);
+  std::erase_if(needed_copies_, [&](const Copy& copy) { return copy.key == key; });
+  copy_.reset();
+  // A log includes those of earlier pins, and StateFetcher tells transfers apart by their digests.
+  if (key.kind == SharedFileKind::kPinnedLog || needed_copies_.size() < kMinCopyBatchSize ||
+      needed_copies_.front().key.digest == key.digest) {
+    return RequestRefresh();
+  }
+  copy_ = needed_copies_.front();
 }
 
 void FileReplicator::ContinueCopy(StateFetcher& fetcher) {
@@ -182,15 +216,18 @@ std::shared_ptr<const Dataset> FileReplicator::FindDatasetToRecord(Step agreed_s
 
 bool FileReplicator::IsListCurrent() const {
   return !files_ || (listed_pin_version_ == GetPinVersion() &&
-                     list_ == overlay_.membership().FindRecord(context_.GetName())->shared_files);
+                     list_ == *overlay_.membership().FindRecord(context_.GetName())->shared_files);
 }
 
 void FileReplicator::RefreshList() {
   is_listing_ = true;
-  next_refresh_time_ = context_.now + kListInterval;
+  next_refresh_time_ =
+      context_.now + kListInterval +
+      kListIntervalPerKey * std::max<int64_t>(std::ssize(disk_list_.keys) - kMaxPromptKeyCount, 0);
   const auto set_list = [this, pin_version = GetPinVersion()](const SharedFileList& list) {
     is_listing_ = false;
     listed_pin_version_ = pin_version;
+    received_keys_.clear();
     disk_list_ = list;
     if (context_.options.history.size() > 1) disk_list_.pin_count = pin_version;
     PublishList();
@@ -225,10 +262,16 @@ std::vector<FileReplicator::Copy> FileReplicator::ListNeededCopies() const {
   // An input crosses a link once for each site.
   const auto first_local = std::ranges::find_if(members, is_local);
   const bool fetches_for_site = first_local == members.end() || *first_local == self;
-  std::map<SharedFileKey, WorkerList> all_holders = ListFileHolders(members);
+  const auto all_holders = ListFileHolders(members);
+  std::map<std::pair<const WorkerList*, int>, bool> mirror_targets;  // By holders and stage.
+  const auto is_mirror_target = [&](const SharedFileKey& key, const WorkerList& holders) {
+    const auto [entry, is_new] = mirror_targets.try_emplace({&holders, key.stage_index});
+    if (is_new) entry->second = FindMirrorTarget(key, holders, members) == self;
+    return entry->second;
+  };
   std::vector<Copy> copies;
   const auto add_copy = [&](const SharedFileKey& key) {
-    WorkerList holders = all_holders.at(key);
+    WorkerList holders = *all_holders.at(key);
     std::erase(holders, self);
     if (holders.empty()) return;
     const auto first_index = static_cast<int64_t>(context_.options.incarnation % holders.size());
@@ -240,29 +283,31 @@ std::vector<FileReplicator::Copy> FileReplicator::ListNeededCopies() const {
     for (const WorkerInfo* holder : holders) copy.source.source_workers.push_back(holder->name);
   };
   for (const auto& [key, holders] : all_holders) {
-    if (own_keys.contains(key)) continue;
+    if (own_keys.contains(key) || received_keys_.contains(key)) continue;
     if (key.kind == SharedFileKind::kPinnedLog) {
       // This worker saved the state, and switched to the fork before it logged the commit.
       if (list_->IsPending(PendingPin::Cause::kUnlogged, key.GetPinKey())) add_copy(key);
     } else if (key.kind == SharedFileKind::kInput) {
       if (std::ranges::count(peer_inputs_, key.digest, &InputReference::digest) > 0) add_copy(key);
-    } else if (FindMirrorTarget(key, holders, members) == self) {
+    } else if (is_mirror_target(key, *holders)) {
       // A state is listed only together with its commit, so the log comes first.
-      const auto is_log = [&state = key](const SharedFileKey& log) { return IsLogOf(log, state); };
-      const std::set<SharedFileKey>& holder_keys = holders.front()->shared_files.keys;
-      if (std::ranges::any_of(own_keys, is_log)) {
+      if (FindLog(own_keys, key) != nullptr) {
         add_copy(key);
-      } else if (const auto log = std::ranges::find_if(holder_keys, is_log);
-                 log != holder_keys.end()) {
+      } else if (const SharedFileKey* log = FindLog(holders->front()->shared_files->keys, key)) {
         add_copy(*log);
       }
     }
   }
+  // The log of a run's last pin saves the transfers of the others.
+  std::ranges::stable_sort(copies, {}, [](const Copy& copy) {
+    return std::pair(copy.key.kind,
+                     copy.key.kind == SharedFileKind::kPinnedLog ? -copy.key.step : 0);
+  });
   return copies;
 }
 
 void FileReplicator::SelectCopy() {
-  const std::vector<Copy> copies = ListNeededCopies();
+  const std::vector<Copy>& copies = needed_copies_ = ListNeededCopies();
   const auto current = std::ranges::find_if(
       copies, [&](const Copy& copy) { return copy_ && copy.key == copy_->key; });
   // A long copy of a state does not delay an input.
@@ -288,7 +333,9 @@ void FileReplicator::ReplicateFiles(Step agreed_step) {
   if (has_changed) {
     next_scan_time_ =
         context_.now +
-        std::min(kScanDelayFactor * ComputeBatchingDelay(context_, membership), kRefreshInterval);
+        std::min(kScanDelayFactor * ComputeBatchingDelay(context_, membership) +
+                     ComputeCheckpointScanInterval(CountLongestList(membership.ListReachable())),
+                 kRefreshInterval);
     std::set<InputReference> inputs = ListHeldInputs(membership.ListReachable());
     if (std::exchange(peer_inputs_, inputs) != inputs) RequestRefresh();
   }

@@ -50,6 +50,8 @@ class FileReplicator {
   // Returns the copies that this worker should make, the inputs first.
   std::vector<Copy> ListNeededCopies() const;
   void SelectCopy();
+  // Selects the next copy, or requests the listing that precedes that.
+  void OnFileReceived(const SharedFileKey& key);
 
   Context& context_;
   Overlay& overlay_;
@@ -60,6 +62,9 @@ class FileReplicator {
   std::set<InputReference> peer_inputs_;
   std::shared_ptr<const Dataset> recorded_dataset_;
   std::optional<Copy> copy_;
+  std::vector<Copy> needed_copies_;  // The last ListNeededCopies, without those received since.
+  std::set<SharedFileKey> received_keys_;    // Since the last listing.
+  std::set<SharedFileKey> unverified_keys_;  // Of `disk_list_`.
   size_t listed_pin_version_ = 0;
   bool is_listing_ = false;
   bool is_writing_ = false;

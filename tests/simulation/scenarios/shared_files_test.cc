@@ -44,6 +44,7 @@ class FakeSharedFiles final : public SharedFiles {
   }
 
   SharedFileList ListFiles(const PinSet& /*pins*/) override {
+    ++listing_count;
     SharedFileList list;
     for (const auto& [key, content] : contents) {
       if (key.kind == SharedFileKind::kInput && !HasIntactFile(key)) continue;
@@ -77,6 +78,7 @@ class FakeSharedFiles final : public SharedFiles {
 
   std::map<SharedFileKey, std::string> contents;
   bool has_wrong_reads = false;
+  int listing_count = 0;
 
  private:
   std::set<InputReference> references_;
@@ -183,6 +185,24 @@ TEST_P(SharedFilesTest, AListOfAnyLengthReachesAllWorkersDespiteLostSessions) {
   ASSERT_TRUE(RunUntilExit());
   EXPECT_EQ(cluster.checker().GetCommitStep(), Step(3));
   EXPECT_EQ(files_["b1"]->ListFiles({}).inputs.size(), kForkCount + 1);
+}
+
+// Each listing visits every pin, and each changed list is fetched and scanned by every worker.
+TEST_P(SharedFilesTest, HundredsOfAbandonedPinsAreMirroredWithFewListings) {
+  constexpr int kPinCount = 400;
+  Cluster& cluster = CreateCluster(3, {"a0", "a1", "b1"});
+  for (int step = 1; step <= kPinCount; ++step) {
+    for (const char* name : {"a0", "b1"}) {
+      files_[name]->AddFile({SharedFileKind::kPinnedLog, 0, step}, fmt::format("log {}", step));
+    }
+    files_["a0"]->AddFile({SharedFileKind::kPinnedState, 0, step}, fmt::format("state {}", step));
+  }
+  cluster.StartAllWorkers();
+  cluster.RunFor(cluster.world().DrawDuration(2s, 10s));
+  cluster.ResetSession(cluster.GetMachine("b1"));
+  ASSERT_TRUE(RunUntilExit());
+  EXPECT_EQ(files_["b1"]->contents, files_["a0"]->contents);
+  EXPECT_LT(files_["b1"]->listing_count, kPinCount / 8);
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, SharedFilesTest, testing::Range<uint64_t>(1, 5));
