@@ -36,6 +36,7 @@ A base of megabytes was also beyond zstd's window, so each delta was as long as 
 [The architecture](../docs/architecture.md#message-sizes) lists every message with its bound.
 
 With 12,000 snapshots on the disks of three workers, two of them failed the invariant at their start. Now the run commits 0.7 steps per second (one run, a tiny model, three loaded cores).
+In that run a joiner that became leader used 90% of a core and lost sessions: the interval of its rounds followed its own short inventory. It now follows the longest. No test covers that.
 
 **What remains** is a cost, and belongs to A7. Each inventory and each round of a leader visits every checkpoint, so a step takes at least about 0.1 ms for each.
 Mirrors, and copies of states above 2 million parameters, are made one per round. Reporting only the newest checkpoints is no fix, because the copy planner repairs and mirrors every

@@ -277,17 +277,20 @@ void Node::Implementation::AdvanceLeaders() {
     return elected != nullptr && elected->name == context.GetName();
   };
   std::erase_if(leaders, [&](const auto& entry) { return !is_leader(entry.first); });
+  Duration scan_interval{};
   for (const Stage stage : std::exchange(changed_stages, {})) {
     const std::set<WorkerName> requesters = status.TakeRequesters(stage);
     // A leader that starts a new epoch ends the others.
     if (!is_leader(stage) || epoch != context.epoch) continue;
     leaders.try_emplace(stage, context, stage, overlay, ledger, invalidations, inboxes)
         .first->second.RunLeaderRound(requesters);
-    const Inventory* inventory = inboxes[stage.value()].inventories.Find(context.GetName());
+    // A round visits the checkpoints of all holders, and a new leader has few itself.
+    inboxes[stage.value()].inventories.ForEach(
+        [&](const WorkerInfo& /*holder*/, const Inventory& inventory) {
+          scan_interval = std::max(scan_interval, ComputeInventoryInterval(inventory));
+        });
     next_leader_time =
-        context.now +
-        std::max(ComputeRoundInterval(context, membership),
-                 inventory != nullptr ? ComputeInventoryInterval(*inventory) : Duration());
+        context.now + std::max(ComputeRoundInterval(context, membership), scan_interval);
   }
 }
 
