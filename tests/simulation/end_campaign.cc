@@ -15,6 +15,7 @@ enum class EndFault : uint8_t {
   kEmptySite,
   kLoseFile,
   kLosePinnedStep,
+  kLoseOnlyHolder,
   kKillSite,
   kPause,
   kIsolateSite,
@@ -192,9 +193,23 @@ class EndCampaign {
     cluster_.ReplaceDisk(machine, image);
   }
 
-  void LosePinnedStep(const MachineList& machines) {
-    if (pinned_steps_.empty()) return;
-    const Step step = random_.DrawElement(pinned_steps_);
+  // Leaves a step only on `holder`, and restarts all others.
+  void LoseOnlyHolder(Machine& holder) {
+    const std::vector<CheckpointEntry> entries =
+        StoreReader(holder.disk, kStateDirectory).ListCheckpoints();
+    if (entries.empty()) return;
+    cluster_.KillWorker(holder);
+    const MachineList others =
+        cluster_.ListMachines([&](const Machine& machine) { return &machine != &holder; });
+    LoseStep(others, entries.front().info.step);
+    for (Machine* machine : others) {
+      loss_times_.erase(machine);
+      cluster_.StartWorker(*machine);
+    }
+    RunUntil([] { return false; }, 40s);
+  }
+
+  void LoseStep(const MachineList& machines, Step step) {
     for (Machine* machine : machines) {
       cluster_.KillWorker(*machine);
       FakeFileSystem::Image image = machine->disk.GetImage();
@@ -221,8 +236,11 @@ class EndCampaign {
         LoseCheckpoint(victim);
         return RecordDataLoss();
       case EndFault::kLosePinnedStep:
-        LosePinnedStep(site_machines);
+        if (pinned_steps_.empty()) return;
+        LoseStep(site_machines, random_.DrawElement(pinned_steps_));
         return RecordDataLoss();
+      case EndFault::kLoseOnlyHolder:
+        return LoseOnlyHolder(victim);
       case EndFault::kKillSite:
         for (Machine* machine : site_machines) cluster_.KillWorker(*machine);
         return;
