@@ -8,6 +8,8 @@
 
 **Fix.** While a worker drains, each one tells its neighbours the end of a staying worker's synced log (`DrainUpdate`). The drain waits until that reaches its commit, and names no later step.
 
+A test of the first version found that a drain used its whole grace period if its only neighbour's disk failed. Neighbours now pass on what they were told.
+
 **Cost.** A drain waits for one more sync of the fastest staying disk.
 
 **Test.** `DrainTest.AWorkerThatStaysHasLoggedTheStepThatTheDrainNames`.

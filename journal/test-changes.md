@@ -534,5 +534,6 @@ It also found races or weak assertions in six new tests. Their repairs were not 
 | test | change | independent review |
 | --- | --- | --- |
 | The simulator's check for gaps in a commit log | Seed 1444 cut steps 8 to 10 off a log and emptied its copy. A power loss brought back `commits/pending`, so the next start restored steps 9 and 10. The checker knew only of damage before a log's last intact record, and now also counts what a truncation removes | The product was right. As strict as the stated rule for logs of up to 256 steps, which all random schedules have. In a longer log, a cut in an earlier segment would also excuse gaps in the later ones |
-| `test_slow_links_get_a_relay_site_and_the_proposal_launches` | It runs with fixed stages. With injected delays, a relay worker rightly became the guest of a slowed stage. `DetourTest.AStepIsShorterThanTheDirectLinkAllows` checks the same with guests allowed | PENDING |
-| `ArchiveRetentionTest.AbandonedStepsExpireOnceTheForkHasAnArchivedSnapshot` | An archived origin no longer expires the only snapshot (R611) | PENDING |
+| `test_slow_links_get_a_relay_site_and_the_proposal_launches` | Its `launch` has fixed stages. With injected delays, a relay worker rightly became the guest of a slowed stage. `DetourTest.AStepIsShorterThanTheDirectLinkAllows` checks the same with guests allowed | The first version also gave `plan` fixed stages, which was weaker. This one is what the review proposed |
+| `ArchiveRetentionTest.AbandonedStepsExpireOnceTheForkHasAnArchivedSnapshot` | An archived origin no longer expires the only snapshot (R611) | As strict. The old expectation contradicted the manual |
+| `test_idle_session_survives_a_peer_with_a_longer_timeout`, `test_open_limits.py` | Expected failures of A411 and A408. `MixedTimeoutsTest` replaces the first, and the second is now `test_many_token_files.py` | As strict for the transport, and stricter |

@@ -67,7 +67,9 @@ void Drainer::PublishLogEnd() {
     next_publication_time_ = Time::min();
     return;
   }
-  const Step log_end = context_.is_draining ? staying_log_end_ : ledger_.GetDurableStep();
+  // A neighbour's own disk may be failing, so it passes on what it has been told.
+  const Step log_end =
+      std::max(staying_log_end_, context_.is_draining ? Step(0) : ledger_.GetDurableStep());
   if (std::exchange(published_log_end_, log_end) == log_end &&
       context_.now < next_publication_time_) {
     return;

@@ -56,6 +56,13 @@ bool AreSameRun(const RunIdentity& left, const RunIdentity& right) {
          !HaveOtherData(left, right);
 }
 
+// A definition omits a setting that has its legacy value.
+bool DelaysMicrobatches(const RunIdentity& run) {
+  return std::ranges::any_of(run.definition, [](const std::string& line) {
+    return line.starts_with("training.delayed_microbatches ");
+  });
+}
+
 std::string DescribeOtherRun(const RunIdentity& local, const Hello& hello) {
   return fmt::format("worker {} belongs to another run: {}", hello.name,
                      DescribeRunMismatch(hello.run.definition, local.definition));
@@ -350,6 +357,11 @@ Decision RunSelector::OnHello(const RunIdentity& local, const Hello& hello, bool
   if (HasOwnRun()) {
     const Decision result = ComparePeerWithOwnRun(local, hello, now);
     if (search_start_time_ || result.action != Action::kProceed) decision = result;
+  } else if (!options_.delay_error.empty() && DelaysMicrobatches(hello.run)) {
+    if (hello.join_state.is_running) {
+      RefuseAfterDelay(options_.delay_error, kArgumentRefusalDelay, now);
+    }
+    decision = WaitFor(fmt::format("the run of {} delays microbatches", hello.name));
   } else if (search_start_time_) {
     decision = hello.join_state.has_history ? ConsiderPeerHistory(local, hello, now)
                                             : ConsiderNewRun(local, hello, is_dialled, now);

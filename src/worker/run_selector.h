@@ -44,6 +44,8 @@ struct RunSelectorOptions {
   RetentionPolicy retention;
   // If not empty, a worker without a stored run joins only through a peer that retains as much.
   std::string retention_error;
+  // If not empty, why a worker without a stored run joins none that delays microbatches.
+  std::string delay_error;
   Duration run_age{};       // Of the stored run.
   bool is_new_run = false;  // The stored run is the new one that this worker has just adopted.
 

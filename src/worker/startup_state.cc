@@ -132,6 +132,11 @@ bool FitsRunWithoutDelay(WorkerOptions options) try {
   return false;
 }
 
+void RefuseDelayedRuns(const std::string& error, RunSelectorOptions& selector) {
+  selector.delay_error = error;
+  RefuseNewRun(error, selector);
+}
+
 StartupState CreateStartupState(WorkerOptions& options, StartupRun run, bool is_dry_run) {
   options.config = std::move(run.config);
   StartupState state{.selector = std::move(run.selector),
@@ -180,7 +185,7 @@ StartupState CreateStartupState(WorkerOptions& options, StartupRun run, bool is_
       // A worker that exited could not follow the fork that undoes this one.
       state.fork_error = error.what();
     } else if (FitsRunWithoutDelay(options)) {
-      RefuseNewRun(error.what(), state.selector);
+      RefuseDelayedRuns(error.what(), state.selector);
     } else {
       throw;
     }
@@ -214,7 +219,7 @@ StartupState CreateStartupState(WorkerOptions& options, StartupRun run, bool is_
     if (selector.has_stored_run) {
       state.warnings.emplace_back(error.what());  // The node retries and reports failed writes.
     } else if (FitsRunWithoutDelay(options)) {
-      RefuseNewRun(error.what(), selector);
+      RefuseDelayedRuns(error.what(), selector);
     } else {
       throw;
     }

@@ -6,6 +6,7 @@ import tomllib
 
 import pytest
 
+from fork_helpers import format_overrides
 from launched_run import FIXED_STAGES, SITES, check_success, create_worker, run_farpipe, write_toml
 
 
@@ -30,8 +31,7 @@ def test_proposal_for_unassigned_machines_launches(run):
 def test_slow_links_get_a_relay_site_and_the_proposal_launches(run):
     machines = [{"name": f"{site}{index}", "site": site}
                 for site, size in zip(SITES, [4, 4, 2]) for index in range(size)]
-    # A relay worker rightly becomes the guest of a stage whose replicas are measured as slow.
-    run.configure(machines, {**FIXED_STAGES, "training.steps": 3, "training.microbatches": 16,
+    run.configure(machines, {"training.steps": 3, "training.microbatches": 16,
                              "model.layers_per_stage": [1, 1, 1, 1]}, mbit_per_second=1)
     proposal_path = run.directory / "proposal.toml"
     result = run_farpipe("plan", run.config_path, "--teraflops=0.001", "--json",
@@ -39,7 +39,8 @@ def test_slow_links_get_a_relay_site_and_the_proposal_launches(run):
     assert json.loads(check_success(result).stdout)["relay_workers"] == ["west0", "west1"]
 
     run.config_path = proposal_path
-    run.check_finished(run.launch())
+    # A relay worker rightly becomes the guest of a stage whose replicas are measured as slow.
+    run.check_finished(run.launch(*format_overrides(FIXED_STAGES)))
     workers = run.read_summary()["workers"]
     assert workers["west0"]["hosted_stages"] == workers["west1"]["hosted_stages"] == []
 

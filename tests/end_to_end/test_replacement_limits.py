@@ -18,13 +18,26 @@ def read_min_memory_mib(group, *arguments):
     return int(re.findall(r"at least (\d+) MiB", group.read_log("b"))[-1])
 
 
-def test_an_empty_worker_needs_no_memory_for_a_delay_that_its_run_lacks(run):
+def start_small_worker(run, *peer_arguments):
+    """Starts c with the memory for a run without delayed microbatches, beside a."""
     group = FixedAddressGroup(run, {}, names="a")
     write_toml(run.config_path, SETTINGS)
     min_memory_mib = read_min_memory_mib(group, NO_DELAY)
     assert min_memory_mib < read_min_memory_mib(group)
-    group.start("a", 0, NO_DELAY)
+    group.start("a", 0, *peer_arguments)
     group.start("c", 0, f"--memory-mib={min_memory_mib}", join="a")
     wait_until(lambda: group.processes["c"].poll() is not None
                or "Joined run" in group.read_log("c"), "c decides")
+    return group
+
+
+def test_an_empty_worker_needs_no_memory_for_a_delay_that_its_run_lacks(run):
+    group = start_small_worker(run, NO_DELAY)
     assert group.processes["c"].poll() is None, group.read_log("c")
+
+
+def test_an_empty_worker_records_no_run_whose_delay_exceeds_its_memory(run):
+    group = start_small_worker(run)
+    assert group.processes["c"].poll() == 1
+    assert "needs at least" in group.read_log("c").splitlines()[-1]
+    assert not group.get_directory("c").exists()

@@ -102,10 +102,6 @@ END_BUGS = {
         ("src/protocol/durability/mirror_checker.cc",
          "if (check.pin_count != context.pins.entries().size()) return false;", "")
     ],
-    "an end that ignores abandoned pins": [
-        ("src/protocol/durability/mirror_checker.cc",
-         "if (!abandoned_pins.unmirrored_steps.empty()) return std::nullopt;", "")
-    ],
     "an end on a check from before a suspension": [
         ("src/protocol/durability/finish_tracker.cc", "+ kMessageLifetime) {", "+ seconds(9999)) {")
     ],

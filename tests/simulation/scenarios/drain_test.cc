@@ -101,6 +101,21 @@ TEST_F(DrainTest, AWorkerThatStaysHasLoggedTheStepThatTheDrainNames) {
               StartsWith(fmt::format("Drained after step {}.", log_end)));
 }
 
+TEST_F(DrainTest, ANeighborWithAFailingDiskPassesOnTheLogEndOfOthers) {
+  Cluster& cluster = StartCluster(CreateFenmarkScenario(GetOracle()));
+  Machine& drained = *cluster.ListMachines().back();
+  Machine& neighbor = *cluster.ListMachines().front();
+  const MachineList others = cluster.ListMachines(
+      [&](const Machine& machine) { return &machine != &drained && &machine != &neighbor; });
+  cluster.SetDiskFault(neighbor, DiskFault::kFailing);
+  cluster.CutPaths({&drained}, others);
+  cluster.CutPaths(others, {&drained});
+  cluster.RunUntilCommit(cluster.checker().GetCommitStep() + 4);
+  cluster.DrainWorker(drained);
+  ASSERT_TRUE(cluster.RunUntil([&] { return drained.outcome.has_value(); }, 60s));
+  EXPECT_THAT(drained.outcome.value().message, StartsWith("Drained"));
+}
+
 TEST_F(DrainTest, ASiteOfFenmarkLosesNoStep) {
   for (const std::string site : {"east", "central", "west"}) {
     StartCluster(CreateFenmarkScenario(GetOracle()));
