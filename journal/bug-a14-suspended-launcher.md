@@ -13,7 +13,8 @@ A thread of the launcher suspended each worker whose `speed` is below 1, which c
 of its own. A timer in the worker that sends itself `SIGCONT` was rejected: it would also end the fault `pause`.
 
 **Still open.** The other parts of A14 have no test: a
-[lost origin](line-of-forks.md#a-lost-origin) cannot be recomputed without the earlier run's data, a guard ends the cycles of
-`ChooseHosting`, and a worker at 10% speed can halve the goodput.
+[lost origin](line-of-forks.md#a-lost-origin) cannot be recomputed without the earlier run's data, and a guard ends the cycles of
+`ChooseHosting`. A worker at a steady 10% of its speed gives 0.98 to 1.00 of the goodput with it dead in `IntermittentStragglerTest`, also before the fix of
+[A417](bug-A417-intermittent-straggler.md), which covers a worker that is slow in bursts.
 
 **Test.** `test_workers_commit_while_their_launcher_is_suspended`. `test_slow_worker_is_not_suspended_with_its_launcher`.

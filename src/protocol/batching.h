@@ -24,6 +24,13 @@ inline Duration ComputeBatchingDelay(const Context& context, const Membership& m
                   kMaxBatchingDelay);
 }
 
+inline constexpr Duration kTickInterval = std::chrono::milliseconds(100);
+
+// The longest time between two rounds of a running node.
+inline Duration ComputeTickInterval(const Context& context, const Membership& membership) {
+  return std::max(kTickInterval, ComputeBatchingDelay(context, membership));
+}
+
 // The least time between two reports of progress, and between two rounds of a leader.
 inline Duration ComputeRoundInterval(const Context& context, const Membership& membership) {
   const int count = context.GetTraining().microbatches;

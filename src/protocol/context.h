@@ -126,6 +126,10 @@ struct Context {
   // The further stages whose totals it applies, so that it could take them over. A standby is no
   // replica: it has no role and no microbatch, and no step or commit waits for it.
   std::set<Stage> standby_stages;
+  // The highest of the RetentionLimits in its assignments. If each new leader chose the newest step
+  // instead, a slow link might never complete a mirror.
+  Step mirroring_step;
+  Step takeover_mirroring_step;
   // These three are maintained by TakeoverTimer.
   Duration step_duration{};           // The median of the recent steps; 0 if unknown.
   std::optional<Time> takeover_time;  // Set while a stage has no replica. See TakeoverTimer.

@@ -6,7 +6,6 @@
 namespace farpipe {
 namespace {
 
-constexpr Duration kTickInterval = milliseconds(100);
 // A leader and its own replica answer each other without the network, this many times per
 // ProcessInputs.
 constexpr int kMaxRoundCount = 4;
@@ -242,8 +241,7 @@ void Node::Implementation::MarkAllChanged() {
 }
 
 void Node::Implementation::Reconcile() {
-  next_reconcile_time =
-      context.now + std::max(kTickInterval, ComputeBatchingDelay(context, membership));
+  next_reconcile_time = context.now + ComputeTickInterval(context, membership);
   const std::pair previous_stages(context.hosted_stages, context.standby_stages);
   withdrawal.UpdateWithdrawal(ledger.GetAgreedStep());
   // Known members need no write, so this may end the wait at once.

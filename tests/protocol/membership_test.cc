@@ -9,8 +9,9 @@ TEST(MembershipTest, ARouteAvoidsARelayWithASlowNetwork) {
   for (const bool is_b_slow : {false, true}) {
     Membership membership("a", 1);
     membership.Merge({{.name = "a"}, {"b", "c"}});
-    membership.Merge({{.name = "b", .has_slow_network = is_b_slow}, {"a", "d"}});
-    membership.Merge({{.name = "c", .has_slow_network = !is_b_slow}, {"a", "d"}});
+    const auto slow = Responsiveness::kSlowNetwork;
+    membership.Merge({{.name = is_b_slow ? "b" : "c", .responsiveness = slow}, {"a", "d"}});
+    membership.Merge({{.name = is_b_slow ? "c" : "b"}, {"a", "d"}});
     membership.Merge({{.name = "d"}, {"b", "c"}});
     membership.Recompute({}, Time());
     EXPECT_EQ(*membership.FindNextHop("d"), is_b_slow ? "c" : "b");

@@ -31,7 +31,7 @@ StateEvidence ReduceToTwoAuthors(const StageEvidence& evidence, const StateEvide
 }
 
 bool CanBecomeAuditor(const WorkerInfo& worker, Stage stage) {
-  return worker.ready && !worker.has_slow_network && !worker.job_failure &&
+  return worker.ready && !worker.HasSlowNetwork() && !worker.job_failure &&
          CanAddStage(worker, worker.hosted_stages.size(), stage);
 }
 

@@ -152,7 +152,7 @@ bool CatchUpPlanner::ReserveHolder(const StageView& view, const ReplicaView& rep
   }
   std::vector<WorkerName> holders;
   for (const WorkerInfo* holder : state->memory_holders) {
-    if (holder->site == replica.worker_info->site && !holder->has_slow_network) {
+    if (holder->site == replica.worker_info->site && !holder->RespondsSlowly()) {
       holders.push_back(holder->name);
     }
   }

@@ -101,7 +101,7 @@ void CopyPlanner::UpdateTargetConditions(const StageView& view) {
 
 bool CopyPlanner::IsUnreliable(const WorkerInfo& worker) const {
   const Restarts* restarts = FindOrNull(restarts_, worker.name);
-  return worker.has_slow_network || worker.is_fetching_log || worker.is_draining ||
+  return worker.RespondsSlowly() || worker.is_fetching_log || worker.is_draining ||
          worker.DelaysCommits() ||
          (restarts != nullptr && restarts->count >= kMinCrashLoopRestartCount);
 }

@@ -197,8 +197,9 @@ void LinkState::SetOwnCondition(bool ready, const std::string& disk_error) {
   own_record_changed_ = true;
 }
 
-void LinkState::SetNetworkCondition(LinkThroughputs throughputs, bool is_slow) {
-  own_record_changed_ |= std::exchange(own_record_.has_slow_network, is_slow) != is_slow;
+void LinkState::SetNetworkCondition(LinkThroughputs throughputs, Responsiveness responsiveness) {
+  own_record_changed_ |=
+      std::exchange(own_record_.responsiveness, responsiveness) != responsiveness;
   own_record_changed_ |= own_record_.link_throughputs != throughputs;
   own_record_.link_throughputs = std::move(throughputs);
 }

@@ -31,7 +31,7 @@ class LinkState {
   void OnDigest(const WorkerName& peer, Digest digest);
 
   void SetOwnCondition(bool ready, const std::string& disk_error);
-  void SetNetworkCondition(LinkThroughputs throughputs, bool is_slow);
+  void SetNetworkCondition(LinkThroughputs throughputs, Responsiveness responsiveness);
   void SetHostCondition(float speed, const std::map<Stage, std::string>& creep);
   void SetSharedFiles(const SharedFileList& files);
   void SetExcluded(std::set<WorkerName> excluded);

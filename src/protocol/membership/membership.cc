@@ -19,7 +19,7 @@ constexpr Duration kMinRememberedTime = std::chrono::minutes(10);
 
 int GetHopCost(const WorkerInfo& from, const WorkerInfo& to) {
   return (from.site == to.site ? 1 : kCrossSiteHopCost) +
-         (from.has_slow_network ? kSlowRelayCost : 0);
+         (from.RespondsSlowly() ? kSlowRelayCost : 0);
 }
 
 auto GetSortKey(const WorkerInfo& record) {
@@ -322,7 +322,8 @@ bool Membership::IsDispensable(const WorkerInfo& worker) const {
   const WorkerInfo* leader = FindLeader(worker.stage);
   const bool has_stable_leader = leader != nullptr && !leader->IsSlow();
   return ((fast_majority != nullptr && *fast_majority > 0) ||
-          ((worker.DelaysCommits() || worker.is_draining) && has_stable_leader)) &&
+          ((worker.DelaysCommits() || worker.is_draining || worker.HasFrequentStalls()) &&
+           has_stable_leader)) &&
          std::all_of(worker.hosted_stages.begin(), worker.hosted_stages.end(), [&](Stage stage) {
            return FindLeader(stage) != nullptr && !FindLeader(stage)->IsSlow();
          });

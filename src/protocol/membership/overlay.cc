@@ -40,6 +40,7 @@ void Overlay::OnConnectFailed(const std::string& address, const std::string& rea
 
 std::vector<Packet> Overlay::OnFrame(const WorkerName& peer, const Frame& frame) {
   prober_.CountReceivedBytes(frame.payload.size());
+  stall_detector_.OnFrame();
   std::vector<Packet> packets;
   for (Packet& packet : router_.OnFrame(peer, frame)) {
     if (!publisher_.ExpandDelta(packet)) continue;
@@ -127,14 +128,21 @@ bool Overlay::MayCloseAsIdle(const WorkerName& peer) const {
          membership_.ListReachable().size() > context_.options.thresholds.max_idle_sessions;
 }
 
+Responsiveness Overlay::GetResponsiveness() const {
+  if (prober_.has_slow_network()) return Responsiveness::kSlowNetwork;
+  return stall_detector_.has_frequent_stalls() ? Responsiveness::kFrequentStalls
+                                               : Responsiveness::kNormal;
+}
+
 Time Overlay::UpdateSessions() {
+  stall_detector_.UpdateStalls(prober_.has_slow_network());
   const Time next_time = link_state_.FloodChanges();
   if (context_.now >= next_maintenance_time_) {
     next_maintenance_time_ = context_.now + kMaintenanceInterval;
     slow_links().Update(gossip_.agreed_step);
     MaintainSessions();
     prober_.SendProbeIfDue();
-    link_state_.SetNetworkCondition(router_.ListLinkThroughputs(), prober_.has_slow_network());
+    link_state_.SetNetworkCondition(router_.ListLinkThroughputs(), GetResponsiveness());
     publisher_.DropExpired();
   }
   const bool awaits_records =

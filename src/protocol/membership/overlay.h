@@ -11,6 +11,7 @@
 #include "protocol/membership/network_prober.h"
 #include "protocol/membership/publisher.h"
 #include "protocol/membership/router.h"
+#include "protocol/membership/stall_detector.h"
 
 namespace farpipe {
 
@@ -111,6 +112,7 @@ class Overlay {
   bool ConsumePacket(const WorkerName& peer, const Packet& packet, const SharedBytes& payload);
   void CreditBypassedGateway(const Packet& packet);
   void MaintainSessions();
+  Responsiveness GetResponsiveness() const;
 
   Context& context_;
   Membership membership_{context_.GetName(), context_.GetStageCount()};
@@ -119,6 +121,7 @@ class Overlay {
   LinkState link_state_{context_, membership_, router_};
   JoinReferrals referrals_{context_, membership_, dialer_, router_, link_state_};
   Publisher publisher_{context_, membership_, router_};
+  StallDetector stall_detector_{context_, membership_, router_};
   NetworkProber prober_{context_, membership_, router_};
   Detours detours_{context_, membership_};
   Time next_maintenance_time_ = Time::min();

@@ -61,6 +61,12 @@ struct RetentionReport {
   FARPIPE_MESSAGE(RetentionReport, rule, absent_rules, unlisted_steps)
 };
 
+enum class Responsiveness : uint8_t {
+  kNormal,
+  kSlowNetwork,     // See NetworkProber.
+  kFrequentStalls,  // See StallDetector.
+};
+
 // What every worker knows about each worker. Each stores all of them, so the fields avoid padding.
 struct WorkerInfo {
   WorkerName name;
@@ -86,8 +92,8 @@ struct WorkerInfo {
   std::vector<Stage> standby_stages;         // See Context::standby_stages.
   // At most one, and none if it would be empty, which saves its size in most records.
   std::vector<RetentionReport> retention_reports;
-  uint32_t evidence_version = 0;       // See Context::evidence_version.
-  bool has_slow_network = false;       // See NetworkProber.
+  uint32_t evidence_version = 0;  // See Context::evidence_version.
+  Responsiveness responsiveness = Responsiveness::kNormal;
   bool has_slow_cpu = false;           // See Context::has_slow_cpu.
   bool lacks_initial_weights = false;  // See Context::lacks_initial_weights.
   bool is_fetching_log = false;        // See Context::is_fetching_log.
@@ -100,7 +106,7 @@ struct WorkerInfo {
   FARPIPE_MESSAGE(WorkerInfo, owned_archive, is_reserve, is_paused, is_draining, is_lagging, name,
                   sequence, incarnation, stage, site, address, has_home_stage, hosted_stages,
                   max_stage_count, ready, disk_error, has_data, link_throughputs, relative_speed,
-                  boundary_creep, train_token_count, machine_id, has_slow_network, has_slow_cpu,
+                  boundary_creep, train_token_count, machine_id, responsiveness, has_slow_cpu,
                   job_failure, is_fetching_log, data_error, lacks_initial_weights, shared_files,
                   is_crash_looping, standby_stages, evidence_version, retention_reports)
 
@@ -110,8 +116,13 @@ struct WorkerInfo {
   }
   // Such a worker gives up its stages if others can host them. See Withdrawal.
   bool DelaysCommits() const { return is_lagging || is_crash_looping; }
+  // However fast its tasks are, their results arrive late. Such a worker gets no microbatch, audit
+  // or transfer that others can take.
+  bool RespondsSlowly() const { return responsiveness != Responsiveness::kNormal; }
+  bool HasSlowNetwork() const { return responsiveness == Responsiveness::kSlowNetwork; }
+  bool HasFrequentStalls() const { return responsiveness == Responsiveness::kFrequentStalls; }
   // Such a worker gets a role only if no other can take them.
-  bool IsSlow() const { return has_slow_network || has_slow_cpu || DelaysCommits() || is_draining; }
+  bool IsSlow() const { return RespondsSlowly() || has_slow_cpu || DelaysCommits() || is_draining; }
   bool CanCompute(Stage hosted) const { return !job_failure || !job_failure->AffectsStage(hosted); }
 };
 

@@ -253,7 +253,11 @@ void ReplicaSet::ApplyAssignment(Stage stage, Replica& replica) {
   } else {
     context_.secondary_stages.erase(stage);
   }
-  checkpoint_manager_.SetRetentionLimits(assignment->retention);
+  const RetentionLimits& limits = assignment->retention;
+  checkpoint_manager_.SetRetentionLimits(limits);
+  context_.mirroring_step = std::max(context_.mirroring_step, limits.mirroring_step);
+  context_.takeover_mirroring_step =
+      std::max(context_.takeover_mirroring_step, limits.takeover.mirroring_step);
   if (assignment->proposal) ledger_.Propose(*assignment->proposal);
 }
 

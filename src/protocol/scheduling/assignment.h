@@ -21,7 +21,8 @@ struct ReplicaLoad {
   const StepProgress* progress = nullptr;  // Null if it has not started.
   bool accepts_work = true;  // Otherwise it gets microbatches only if no other replica can.
   std::span<const Stage> hosted_stages;
-  bool is_overloaded = false;             // It has far more to do than its share was meant to be.
+  bool is_overloaded = false;  // It has far more to do than its share was meant to be.
+  bool is_overdue = false;     // It has lacked the parent state for longer than a step takes.
   const MicrobatchSet* pinned = nullptr;  // If not null, these stay with it.
 };
 

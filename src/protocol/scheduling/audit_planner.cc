@@ -50,10 +50,11 @@ const ReplicaView* FindAuditor(const StageEvidence& evidence, const StageView& v
     // Between two machines that disagree, a further worker of either is no third vote.
     if (!adds_machine && !has_one_machine) continue;
     const StepProgress* progress = replica.FindProgress(step);
-    const std::tuple rank(replica.worker_info->DelaysCommits(),
-                          progress == nullptr || !(progress->*started).Contains(sample),
-                          &replica != spare, replica.worker_info->site != target.worker_info->site,
-                          2 * replica.costs.GetTotal() > 3 * target.costs.GetTotal());
+    const std::tuple rank(
+        replica.worker_info->DelaysCommits() || replica.worker_info->RespondsSlowly(),
+        progress == nullptr || !(progress->*started).Contains(sample), &replica != spare,
+        replica.worker_info->site != target.worker_info->site,
+        2 * replica.costs.GetTotal() > 3 * target.costs.GetTotal());
     if (best == nullptr || rank < best_rank) {
       best = &replica;
       best_rank = rank;

@@ -5,6 +5,7 @@
 #include <numeric>
 
 #include "base/median.h"
+#include "protocol/durability/mirror_rule.h"
 #include "protocol/scheduling/auditor_hosting.h"
 #include "protocol/scheduling/cluster_model.h"
 #include "protocol/scheduling/contributor_selection.h"
@@ -135,6 +136,13 @@ Coordinator::Coordinator(const Context& context, Overlay& overlay, const StageIn
   empty_cluster_.max_unbatched_host_count = context.options.thresholds.max_small_stage_replicas;
 }
 
+bool Coordinator::HasSuspect(Stage stage) const {
+  const WorkerInfo* leader = overlay_.membership().FindLeader(stage);
+  const StageTimes* times =
+      leader != nullptr ? inboxes_[stage.value()].times.Find(leader->name) : nullptr;
+  return times != nullptr && times->has_suspect;
+}
+
 Coordinator::Snapshot Coordinator::TakeSnapshot() const {
   const Membership& membership = overlay_.membership();
   Snapshot snapshot{.cluster = empty_cluster_};
@@ -142,12 +150,16 @@ Coordinator::Snapshot Coordinator::TakeSnapshot() const {
   std::map<std::string_view, size_t> indices;
   // A worker with a slow network may be the only one that can host a stage without replicas.
   bool has_every_stage = ListFailedStages(membership).empty();
+  // One with frequent stalls may also be the only one that can audit a stage.
+  bool needs_auditors = false;
   for (Stage stage; stage < Stage(context_.GetStageCount()); ++stage) {
     has_every_stage &= !membership.ListReplicas(stage).empty();
+    needs_auditors |= !SpansMachines(membership.ListReplicas(stage)) || HasSuspect(stage);
   }
   for (const WorkerInfo* worker : membership.ListReachable()) {
     const bool is_omitted = has_every_stage &&
-                            (worker->has_slow_network || worker->DelaysCommits()) &&
+                            (worker->HasSlowNetwork() || worker->DelaysCommits() ||
+                             (worker->HasFrequentStalls() && !needs_auditors)) &&
                             membership.IsDispensable(*worker);
     if (!worker->ready || worker->is_paused || is_omitted || IsOutOfService(*worker)) continue;
     indices[worker->name] = snapshot.workers.size();
@@ -278,10 +290,7 @@ Hosting Coordinator::UpdateHosting(Snapshot& snapshot, Step agreed_step) {
       agreed_step);
   takeover_planner_.AddSecondMachines(snapshot.workers, snapshot.hosted, ordered);
   for (int stage = 0; stage < context_.GetStageCount(); ++stage) {
-    const WorkerInfo* leader = overlay_.membership().FindLeader(Stage(stage));
-    const StageTimes* times =
-        leader != nullptr ? inboxes_[stage].times.Find(leader->name) : nullptr;
-    if (times == nullptr || !times->has_suspect) continue;
+    if (!HasSuspect(Stage(stage))) continue;
     period.suspect_stages.insert(stage);
     // Commits need a second machine. A third only spares a stop, so the settings may forbid it.
     AddAuditorHosts(overlay_.membership().ListReplicas(Stage(stage)), snapshot.workers,
@@ -483,10 +492,11 @@ void Coordinator::UpdateShares(Snapshot& snapshot, const Hosting& ordered) {
   const bool has_new_standbys = !std::equal(
       previous_stages.begin(), previous_stages.end(), cluster.stages.begin(),
       [](auto& left, auto& right) { return left.standby_sites == right.standby_sites; });
-  // A replica that is leaving computes only while its stage has no other.
+  // A replica that is leaving, or keeps stalling, computes only while its stage has no other.
   const auto is_leaving = [&](size_t worker, int stage) {
     const WorkerInfo& record = *snapshot.workers[worker];
     return !ordered[worker].contains(stage) ||
+           (record.HasFrequentStalls() && overlay_.membership().IsDispensable(record)) ||
            (record.stage == Stage(stage) && reserve_planner_.IsReserve(record));
   };
   std::set<int> staying_stages;

@@ -50,6 +50,8 @@ class Coordinator {
     Time publication_end_time = Time::min();
   };
 
+  // See StageTimes::has_suspect.
+  bool HasSuspect(Stage stage) const;
   Snapshot TakeSnapshot() const;
   // Returns the stages that each worker is to host.
   Hosting UpdateHosting(Snapshot& snapshot, Step agreed_step);

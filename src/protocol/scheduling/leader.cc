@@ -38,13 +38,11 @@ void AddUnreadableSnapshots(const Context& context, const StageView& view,
 }
 
 Duration FindReportedUnavailability(const StageView& view) {
-  int32_t duration_ms = 0;
+  Duration duration{};
   for (const ReplicaView& replica : view.replicas) {
-    if (replica.progress != nullptr && replica.inventory->agreed_step == view.agreed_step) {
-      duration_ms = std::max(duration_ms, replica.progress->unavailability_ms);
-    }
+    duration = std::max(duration, view.GetReportedUnavailability(replica));
   }
-  return milliseconds(duration_ms);
+  return duration;
 }
 
 }  // namespace
@@ -110,6 +108,8 @@ StageSummary Leader::SummarizeStates(const StageView& view) const {
     summary.mirror_checksum = context_.GetMirrorChecksum();
   }
   SummarizeTakeover(context_, overlay_.membership(), view, summary);
+  summary.mirroring_step = context_.mirroring_step;
+  summary.takeover.mirroring_step = context_.takeover_mirroring_step;
   return summary;
 }
 
@@ -202,6 +202,9 @@ void Leader::PublishAssignments(const StageView& view, AssignmentsByWorker& assi
   catch_up_planner_.AddAssignments(view, assignment);
   for (const ReplicaView& replica : view.replicas) {
     assignment[replica.GetName()].replaced_step = view.FindReplacedStep(replica);
+  }
+  for (const WorkerName& name : replay_gate_.ListProtectedReplicas(context_.now, view, run_)) {
+    assignment.erase(name);
   }
   for (auto& [worker, worker_assignment] : assignment) {
     worker_assignment.stage = stage_;

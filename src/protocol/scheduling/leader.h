@@ -11,6 +11,7 @@
 #include "protocol/scheduling/audit_planner.h"
 #include "protocol/scheduling/lag_meter.h"
 #include "protocol/scheduling/member_assignments.h"
+#include "protocol/scheduling/replay_gate.h"
 #include "protocol/scheduling/report_gate.h"
 #include "protocol/scheduling/run_tracker.h"
 #include "protocol/scheduling/step_plan.h"
@@ -67,6 +68,7 @@ class Leader {
                                     copy_planner_};
   CatchUpPlanner catch_up_planner_;
   ReportGate report_gate_;
+  ReplayGate replay_gate_;
   const Time shares_deadline_;  // Until then, the first step waits for the coordinator.
   std::map<Step, StepPlan> plans_;
   std::map<Step, SiteRoots> site_roots_;  // Of `plans_`.

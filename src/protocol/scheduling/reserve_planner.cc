@@ -24,7 +24,7 @@ constexpr int kProbeIntervalSteps = 64;
 
 // Such a worker may be unable to compute or to save, whatever its speed was.
 bool IsUnreliable(const WorkerInfo& worker) {
-  return worker.has_slow_network || worker.DelaysCommits() || worker.is_draining ||
+  return worker.RespondsSlowly() || worker.DelaysCommits() || worker.is_draining ||
          worker.job_failure || !worker.disk_error.empty();
 }
 

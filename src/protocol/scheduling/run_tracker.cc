@@ -127,6 +127,10 @@ void RunTracker::Update(const StageSummary& own_summary, Duration reported_unava
       (common_step > context_.GetFinalStep() || limits_.copied_step == common_step)) {
     required_run_index_ = run_index;
   }
+  const Duration delay = milliseconds(context_.options.settings.replay_delay_ms);
+  // No late report could spare much of a short replay. Before a long one, TakeoverTimer has waited.
+  const bool is_short = IsShortReplay(context_.retention, common_step, agreed_step);
+  replay_delay_ = is_short ? Duration() : is_takeover ? std::min(delay, kRefreshInterval) : delay;
   // Going back discards work in memory, so a report that is only late must not cause it.
   if (common_step < GetBaseStep() || run_index < context_.run_index) {
     // Such a store may have the origin, and a restart in another run would open it from the start.
@@ -134,16 +138,12 @@ void RunTracker::Update(const StageSummary& own_summary, Duration reported_unava
                               std::ranges::any_of(membership_.ListReachable(), IsOpeningStore);
     if (is_lagging || awaits_store) unavailability_.Reset();
     unavailability_.RecordUnavailable();
-    const Duration delay = milliseconds(context_.options.settings.replay_delay_ms);
     const Duration uninterrupted = unavailability_.GetUninterruptedDuration();
     if (run_index < context_.run_index) {
       // After a restart in another run, a holder needs time to follow.
       if (uninterrupted >= delay + kMessageLifetime) required_run_index_ = run_index;
       return;
     }
-    // No late report could spare much of a short replay. Before a long one, TakeoverTimer has
-    // waited.
-    const bool is_short = IsShortReplay(context_.retention, common_step, agreed_step);
     const bool has_waited =
         (is_takeover && is_short) || ((is_takeover || unavailability_.total() >= delay) &&
                                       uninterrupted >= std::min(delay, kRefreshInterval));

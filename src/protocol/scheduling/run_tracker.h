@@ -33,6 +33,8 @@ class RunTracker {
   Duration GetUnavailability() const { return unavailability_.GetRoundedTotal(); }
   Step GetBaseStep() const { return replay_step_.value_or(ledger_.GetAgreedStep()); }
   bool IsReplaying() const { return replay_step_.has_value(); }
+  // For how long states are kept for late reports before the present replay may discard them.
+  Duration GetReplayDelay() const { return replay_delay_; }
   // See Node::FindRequiredRun.
   std::optional<int> FindRequiredRun() const { return required_run_index_; }
   const RetentionLimits& GetRetentionLimits() const { return limits_; }
@@ -61,6 +63,7 @@ class RunTracker {
   const Ledger& ledger_;
   const StageInboxes& inboxes_;
   std::optional<Step> replay_step_;
+  Duration replay_delay_{};
   std::optional<int> required_run_index_;
   RetentionLimits limits_;
   MirrorChecker mirror_checker_{context_, membership_};

@@ -49,7 +49,7 @@ StateSource StateView::CreateSource(const WorkerInfo& target) const {
   std::erase(holders, &target);
   const auto get_rank = [&](const WorkerInfo* holder) {
     return std::tuple(!holder->disk_error.empty() && !ContainsValue(memory_holders, holder),
-                      holder->has_slow_network, holder->site != target.site,
+                      holder->RespondsSlowly(), holder->site != target.site,
                       GetAffinity(*holder, target), holder->name);
   };
   std::sort(holders.begin(), holders.end(),
@@ -173,6 +173,12 @@ const ReplicaView* StageView::FindReplica(const WorkerName& name) const {
 bool StageView::IsCurrent(const ReplicaView& replica, Step step) const {
   const std::optional<Step> usable_step = replica.GetUsableStep(base_step);
   return usable_step && *usable_step >= std::min(newest_state_step, step) - 1;
+}
+
+Duration StageView::GetReportedUnavailability(const ReplicaView& replica) const {
+  const bool is_current =
+      replica.progress != nullptr && replica.inventory->agreed_step == agreed_step;
+  return milliseconds(is_current ? std::max(replica.progress->unavailability_ms, 0) : 0);
 }
 
 // Another leaver may be about to drop its states, so it counts only if no staying replica has one.

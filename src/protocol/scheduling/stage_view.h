@@ -55,6 +55,8 @@ struct StageView {
   bool IsCurrent(const ReplicaView& replica, Step step) const;
   // Returns the replica nearest to `target` that holds the inputs of the update of `step`, or null.
   const ReplicaView* FindTotalHolder(Step step, const WorkerInfo& target) const;
+  // See Progress::unavailability_ms. Returns 0 if the replica has reported another agreed step.
+  Duration GetReportedUnavailability(const ReplicaView& replica) const;
   // See Assignment::replaced_step.
   std::optional<Step> FindReplacedStep(const ReplicaView& replica) const;
   // Whether the stage needs no more gradients for `step`. An uncommitted state does not suffice:

@@ -19,6 +19,8 @@ constexpr double kOverloadFactor = 1.4;
 // more. In the first steps, it is overloaded only after this delay, and by this much time.
 constexpr Duration kFirstMeasurementDelay = milliseconds(1500);
 constexpr double kMinUnplannedOverloadUs = 250'000;
+// A member is overdue if it is late for a step by this time, and by a usual step.
+constexpr Duration kMinOverdueDuration = seconds(1);
 // A share is obsolete if it is more than this many times the largest of the newest shares.
 constexpr int kObsoleteShareFactor = 2;
 // If a whole site is slow, the previous stage's leader notices that within this time.
@@ -43,7 +45,8 @@ bool StepPlan::UpdateMembers(const StageView& view) {
   std::vector<Identity> identities;
   std::vector<int> new_indices(identities_.size(), kNoOwner);
   // CatchUpPlanner supplies a site without a share, so that its lag does not disturb the plan. Work
-  // that it has taken under earlier shares remains.
+  // that it has taken under earlier shares remains, unless the shares are urgent: the site has then
+  // lost its share because its sum takes longer to cross the link than its work to be repeated.
   std::set<std::string_view> sites;
   for (const Share& share : shares_) sites.insert(share.site);
   const bool has_computing_replica =
@@ -52,6 +55,7 @@ bool StepPlan::UpdateMembers(const StageView& view) {
       });
   const auto is_remote_standby = [&](const ReplicaView& replica, const int* previous_index) {
     if (!has_computing_replica || sites.contains(replica.worker_info->site)) return false;
+    if (has_urgent_shares_) return true;
     const StepProgress* progress = replica.FindProgress(step_);
     return (progress == nullptr || progress->summed.empty()) &&
            (previous_index == nullptr || !has_started_ || !ContainsValue(owners_, *previous_index));
@@ -111,14 +115,20 @@ Step StepPlan::GetRequiredParent(Stage stage) const {
   return step_ - 1 - context_.options.definition->GetWeightDelay(stage, last);
 }
 
+Duration StepPlan::GetLateness(const StageView& view, const ReplicaView& member) const {
+  const bool is_late =
+      open_time_ && member.GetUsableStep(view.base_step) < GetRequiredParent(view.stage);
+  return is_late ? context_.now - *open_time_ : Duration();
+}
+
 std::vector<ReplicaLoad> StepPlan::EstimateLoads(const StageView& view) const {
   std::vector<ReplicaLoad> loads;
   for (const ReplicaView* member : members_) {
-    ReplicaLoad load{member->costs, 0, member->FindProgress(step_)};
     // The longer a replica has been late for the step, the longer it is expected to remain so.
-    if (open_time_ && member->GetUsableStep(view.base_step) < GetRequiredParent(view.stage)) {
-      load.delay_us = (context_.now - *open_time_).count();
-    }
+    const Duration lateness = GetLateness(view, *member);
+    ReplicaLoad load{member->costs, lateness.count(), member->FindProgress(step_)};
+    load.is_overdue = context_.step_duration > Duration() &&
+                      lateness > std::max(context_.step_duration, kMinOverdueDuration);
     if (load.progress != nullptr) {
       load.delay_us += std::clamp<int64_t>(load.progress->other_work_us, 0, kMaxOtherWorkUs);
     }
@@ -172,6 +182,7 @@ bool StepPlan::UpdateShares(const StageShares* shares) {
       shares->first_step == Step(0) || (step_ >= shares->first_step && !has_started_);
   if (!applies && !shares_.empty()) return false;
   shares_ = shares->shares;
+  has_urgent_shares_ = shares->first_step == Step(0);
   return true;
 }
 
@@ -218,7 +229,8 @@ void StepPlan::AssignRemaining(const std::vector<ReplicaLoad>& loads) {
   AssignUnowned(loads, all_members, unowned, owners_);
 }
 
-// A site that merely starts late is not overloaded: its lag is the same in all stages.
+// A site that starts late is not overloaded until it is overdue: its usual lag is the same in all
+// stages.
 bool StepPlan::MarkOverloaded(std::vector<ReplicaLoad>& loads) const {
   std::vector<int> owned_counts(loads.size());
   for (const int owner : owners_) ++owned_counts[owner];
@@ -240,7 +252,7 @@ bool StepPlan::MarkOverloaded(std::vector<ReplicaLoad>& loads) const {
          owned_counts[member] * (cost_us - planned_us) < kMinUnplannedOverloadUs) &&
         owned_counts[member] <= kOverloadFactor * (share_count + 1);
     has_marked |= loads[member].is_overloaded =
-        !loads[member].accepts_work ||
+        !loads[member].accepts_work || loads[member].is_overdue ||
         (!is_noise &&
          (cost_us > kOverloadFactor * planned_us ||
           owned_counts[member] * cost_us > kOverloadFactor * (share_count + 1) * planned_us));
@@ -252,7 +264,7 @@ bool StepPlan::MarkOverloaded(std::vector<ReplicaLoad>& loads) const {
 void StepPlan::MoveMicrobatches(std::vector<ReplicaLoad> loads, const Membership& membership,
                                 const Placement* upstream) {
   for (size_t member = 0; member < loads.size(); ++member) {
-    loads[member].accepts_work &= !members_[member]->worker_info->has_slow_network ||
+    loads[member].accepts_work &= !members_[member]->worker_info->RespondsSlowly() ||
                                   !membership.IsDispensable(*members_[member]->worker_info);
   }
   // The reports of a large stage are batched, and too old to correct anything but an overload.

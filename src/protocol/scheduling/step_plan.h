@@ -58,6 +58,8 @@ class StepPlan {
   void UpdateSenders(MicrobatchSet StepProgress::*messages, Owners& senders) const;
   // The oldest state that can compute every microbatch of the step.
   Step GetRequiredParent(Stage stage) const;
+  // For how long the step has been open without `member` having GetRequiredParent.
+  Duration GetLateness(const StageView& view, const ReplicaView& member) const;
   std::vector<ReplicaLoad> EstimateLoads(const StageView& view) const;
   MembersBySite GroupMembersBySite() const;
   void AdoptReportedWork(const std::vector<ReplicaLoad>& loads);
@@ -87,6 +89,7 @@ class StepPlan {
   std::vector<Identity> identities_;
   std::vector<const ReplicaView*> members_;
   std::vector<Share> shares_;
+  bool has_urgent_shares_ = false;  // They apply to started steps too.
   std::vector<int> share_counts_;
   // Of the coordinator's newest shares, even if they do not apply.
   int max_newest_share_count_ = 0;

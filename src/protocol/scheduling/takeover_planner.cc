@@ -90,13 +90,13 @@ bool AddAuditedHosts(const ClusterModel& cluster, const WorkerList& workers,
   return true;
 }
 
-// A replica in a crash loop, or behind a slow network, has not returned.
+// A replica in a crash loop, or that responds slowly, has not returned.
 void TakeoverPlanner::ReturnStages(const Workers& workers, const ClusterModel& cluster,
                                    Hosting& hosting) const {
   Hosting current = workers.current;
   for (size_t worker = 0; worker < current.size(); ++worker) {
     const WorkerInfo& record = *workers.records[worker];
-    if (record.is_crash_looping || record.has_slow_network) current[worker].clear();
+    if (record.is_crash_looping || record.RespondsSlowly()) current[worker].clear();
   }
   const std::set<std::string> incomplete_sites = ListSites(membership_.ListUnreachable());
   for (int stage = 0; stage < std::ssize(cluster.stages); ++stage) {

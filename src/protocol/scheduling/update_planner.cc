@@ -22,7 +22,7 @@ std::vector<const ReplicaView*> ListParticipants(const StepPlan& plan) {
     const Progress* progress = replica->progress;
     const bool has_work =
         plan.share_counts()[member] > 0 || ContainsValue(plan.owners(), static_cast<int>(member));
-    if (has_work && !replica->worker_info->has_slow_network && progress != nullptr &&
+    if (has_work && !replica->worker_info->RespondsSlowly() && progress != nullptr &&
         progress->costs.update_us > 0 && replica->costs.GetTotal() > 0) {
       replicas.push_back(replica);
     }

@@ -26,7 +26,7 @@ class SlowNetworkTest : public testing::TestWithParam<WorkerName> {
           const auto [worker_info, neighbors] =
               Deserialize<LinkStateRecord>(encoded.record, "record");
           slow_workers_.erase(source);
-          if (worker_info.has_slow_network) slow_workers_.insert(source);
+          if (worker_info.RespondsSlowly()) slow_workers_.insert(source);
         }
       }
       const auto* delta = std::get_if<Delta>(&packet.message);
