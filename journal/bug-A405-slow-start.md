@@ -79,7 +79,7 @@ With both, 498 Zen 3 machines committed after 17.1 s, against 42 s without any o
 
 ## Two tests that hold only by their seeds
 
-The rules for the wait and for step 1 first applied to every run, which shifted the schedules of two tests with 64 short microbatches. **Neither cause is fixed.** The rules now apply only to steps that are long enough for a
+The rules for the wait and for step 1 first applied to every run, which shifted the schedules of two tests with 64 short microbatches. The causes were [fixed later](bug-A541-limits-that-held-by-their-seeds.md). The rules now apply only to steps that are long enough for a
 start delay (over 128 microbatches, or 2 TFLOP), which is where they were measured. Those tests therefore run as before, and a small model with few microbatches does not get these gains.
 
 - **`FixedBatchTest.ALargerClusterIsNoSlowerIfLinksLimitTheStep`** bounds the gap after the loss of a site by three later steps. On three bases it failed with 9.8 s against 7.7, failed with 6.33 s against 6.29, and passed with

@@ -63,7 +63,8 @@ steps 10 to 17 in 1.05 s each. Then the roles changed dozens of times in 40 s, t
 
 ## Open
 
-Two shapes that were written as tests miss the factor of 1.2, and are not in the suite. Both were measured over steps 13 to 32.
+Two shapes missed the factor of 1.2 over steps 13 to 32. Since the [fixes of A541](bug-A541-limits-that-held-by-their-seeds.md), the first gives 1.07 with its seed. The second gives 1.65,
+and is an expected failure in `SmallSiteChoiceTest`.
 
 | `simulate --compare-sites` | three sites; the best alone, s | probable cause |
 | --- | --- | --- |

@@ -87,6 +87,19 @@ TEST_F(SiteTrialTest, AllSitesReturnIfOneIsSlower) {
   EXPECT_LE(RunSteps(1000, 1.2, 0.8), 1.05 * 0.8);
 }
 
+// A site's tasks seem to be faster while it is a standby (A541).
+TEST_F(SiteTrialTest, ASlowerChoiceDoesNotReturnForTheSpeedsOfItsStandbys) {
+  for (StageWork& stage : cluster_.stages) stage.microbatch_work = 0.01;
+  site_speeds_ = {1, 0.1, 0.1};
+  RunSteps(6, 1.3, 2);
+  ASSERT_EQ(GetStandbys().size(), 2);
+  site_speeds_ = {1, 9, 9};
+  for (int step = 0; step < 30; ++step) {
+    RunSteps(1, 1.3, 2);
+    ASSERT_EQ(GetStandbys().size(), 2) << step;
+  }
+}
+
 TEST_F(SiteTrialTest, AFasterChoiceReturnsAfterADisturbance) {
   RunSteps(50, 0.8, 1.4);
   RunSteps(8, 3, 1.4);

@@ -17,12 +17,14 @@ void Withdrawal::UpdateLag(Step agreed_step) {
     context_.is_lagging = context_.now < retry_time_ || agreed_step < retry_step_;
     return;
   }
-  context_.is_lagging = std::ranges::any_of(context_.hosted_stages, [&](Stage stage) {
-    const WorkerInfo* leader = membership_.FindLeader(stage);
-    const Assignment* assignment =
-        leader != nullptr ? inboxes_[stage.value()].assignment.Find(leader->name) : nullptr;
-    return assignment != nullptr && assignment->is_lagging;
-  });
+  // A leader that finds its own site lagging loses its role by that. If only a part of the site
+  // followed it, commits would still wait for the others.
+  for (const Stage stage : context_.hosted_stages) {
+    inboxes_[stage.value()].assignment.ForEach(
+        [&](const WorkerInfo&, const Assignment& assignment) {
+          context_.is_lagging |= assignment.is_lagging;
+        });
+  }
   if (!context_.is_lagging) return;
   const int factor = 1 << std::min(retry_count_++, kMaxDoublingCount);
   retry_time_ = context_.now + factor * kMinRetryDelay;

@@ -5,12 +5,15 @@
 namespace farpipe {
 namespace {
 
-// Covers three of the waits that recur after kMaxLagSteps.
-constexpr size_t kMaxStepCount = 32;
+// Covers one of the waits that recur after kMaxLagSteps.
+constexpr size_t kStepsPerWait = 11;
 // A shorter wait is a few round trips, which is the usual price of a second site.
 constexpr Duration kMinWaitDuration = milliseconds(500);
 // A pause or a catch-up causes fewer waits.
 constexpr int kMinWaitCount = 3;
+// In a large stage, a whole site's replicas leave, and take its gateways and roles with them. So
+// the waits must outlast a transition and a trial of StandbySelector, which may end them.
+constexpr int kMinLargeStageWaitCount = 8;
 // One wait suffices if it has both lengths.
 constexpr Duration kMaxWaitDuration = seconds(30);
 constexpr int kMaxWaitSteps = 10;
@@ -94,7 +97,7 @@ Duration EstimateComputeDuration(const Context& context, const StageView& view,
 }  // namespace
 
 // The waits must have taken two thirds of the time since one of them began.
-bool LagMeter::IsWaitExcessive(Duration step_duration) const {
+bool LagMeter::IsWaitExcessive(Duration step_duration, int min_wait_count) const {
   if (steps_.front().wait_duration >= std::max(kMaxWaitDuration, kMaxWaitSteps * step_duration)) {
     return true;
   }
@@ -104,7 +107,8 @@ bool LagMeter::IsWaitExcessive(Duration step_duration) const {
     total.duration += times.duration;
     if (times.wait_duration < kMinWaitDuration) continue;
     total.wait_duration += times.wait_duration;
-    if (++wait_count >= kMinWaitCount && 3 * total.wait_duration >= 2 * total.duration) return true;
+    if (++wait_count >= min_wait_count && 3 * total.wait_duration >= 2 * total.duration)
+      return true;
   }
   return false;
 }
@@ -112,6 +116,8 @@ bool LagMeter::IsWaitExcessive(Duration step_duration) const {
 std::set<WorkerName> LagMeter::UpdateLag(const Context& context, const StageView& view,
                                          bool has_receipt) {
   if (context.options.settings.rebalance_delay_ms == 0) return {};
+  const bool is_large = view.replica_count > context.options.thresholds.max_small_stage_replicas;
+  const int min_wait_count = is_large ? kMinLargeStageWaitCount : kMinWaitCount;
   // A longer gap is a pause of this worker.
   const Duration elapsed =
       std::min(context.now - std::exchange(previous_time_, context.now).value_or(context.now),
@@ -120,7 +126,7 @@ std::set<WorkerName> LagMeter::UpdateLag(const Context& context, const StageView
   if (was_waiting_) steps_.front().wait_duration += elapsed;
   if (std::exchange(agreed_step_, view.agreed_step) != view.agreed_step) {
     steps_.emplace_front();
-    steps_.resize(std::min(steps_.size(), kMaxStepCount));
+    steps_.resize(std::min(steps_.size(), kStepsPerWait * min_wait_count - 1));
   }
   std::set<WorkerName> late_names =
       has_receipt ? std::set<WorkerName>() : ListLateReplicas(context, view);
@@ -130,7 +136,7 @@ std::set<WorkerName> LagMeter::UpdateLag(const Context& context, const StageView
       is_majority_late ? FindLoneComputingReplica(context, view, late_names) : nullptr;
   was_waiting_ = is_majority_late ? lone_replica != nullptr : !late_names.empty();
   if (!was_waiting_ || steps_.front().wait_duration < kMinWaitDuration ||
-      !IsWaitExcessive(context.step_duration)) {
+      !IsWaitExcessive(context.step_duration, min_wait_count)) {
     return {};
   }
   if (!is_majority_late) return late_names;

@@ -23,7 +23,7 @@ class LagMeter {
     Duration wait_duration{};  // The stage could compute nothing more, and a site lagged.
   };
 
-  bool IsWaitExcessive(Duration step_duration) const;
+  bool IsWaitExcessive(Duration step_duration, int min_wait_count) const;
 
   std::deque<StepTimes> steps_ = std::deque<StepTimes>(1);  // The step in progress first.
   Step agreed_step_;

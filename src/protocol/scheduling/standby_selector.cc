@@ -316,6 +316,9 @@ StandbySites StandbySelector::FindBestChoice(const Hosting& hosting, ClusterMode
     double seconds = ComputeBusiestSeconds(cluster, hosting);
     if (measurement != nullptr) {
       seconds += measurement->overhead_seconds;
+      // The tasks of a site that computes share their cores with its traffic, so the same workers
+      // look faster while they are standbys.
+      if (has_many_hosts) seconds = std::max(seconds, measurement->step_seconds);
     } else if (choice == optimistic_choice) {
       seconds = ComputeMinStepSeconds(cluster, hosting);
     } else {

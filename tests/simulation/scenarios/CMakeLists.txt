@@ -8,5 +8,6 @@ if(FARPIPE_SANITIZERS)
   set_source_files_properties(first_step_test.cc fault_cost_test.cc shared_stage_test.cc fixed_batch_test.cc huge_state_test.cc
                               large_state_test.cc reserve_test.cc late_join_test.cc pool_test.cc rebalancing_test.cc recovery_test.cc scale_test.cc slow_link_test.cc
                               large_takeover_test.cc link_utilization_test.cc slow_network_test.cc partial_delay_test.cc
-                              site_choice_test.cc PROPERTIES HEADER_FILE_ONLY ON)
+                              site_choice_test.cc small_site_choice_test.cc large_site_loss_test.cc intermittent_straggler_test.cc
+                              returning_replay_test.cc PROPERTIES HEADER_FILE_ONLY ON)
 endif()
