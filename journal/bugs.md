@@ -171,7 +171,7 @@ those from 400 on in 074dfce0, and those from 500 on in the later work. [promise
 |A4|fixed|D9|One HTTP connection without the secret grows a worker's memory without bound|
 |A5|fixed, and as decided below|B4, P23|A worker with a slow network, or in a crash loop, stays the target of a stage's second copy, and commits stop|
 |A6|fixed|B4, B8|Known: a third replica behind a slow link takes the run from 18 commits per second to 0.2|
-|A7|partly fixed|B4, P105|Validation no longer takes quadratic time in its microbatches. A step of 16,384 training microbatches remains slow: 41 s with a tiny model, against 12 s in `train`|
+|A7|partly fixed|B4, P105|Validation no longer takes quadratic time in its microbatches. With thousands of tiny training microbatches, workers still take several times the CPU time of `train`, now a quarter less. That is a bounded factor, and has no test ([journal](bug-a7-many-validation-microbatches.md))|
 |A8|fixed|P21, P26|A restarted worker exits 1 if one `--join` address now belongs to another run or has an old secret, and its peers are not up yet|
 |A9|fixed|D9|Idle connections to a proxy port of `launch` end the run|
 |A10|as decided below|P13|Known: a worker that was away at the end waits without limit. See "Promises that conflict"|
@@ -190,7 +190,7 @@ those from 400 on in 074dfce0, and those from 500 on in the later work. [promise
 |H231|fixed|P1, P170|Exactly half of the machines, such as one of two, take over without audits (the rest of H220)|
 |H232|fixed|P1, P170|Restarted workers that are cut off count only themselves, and so take over as a majority|
 |H233|fixed|P1, P163|A stage commits up to 16 unaudited steps while its withdrawn auditor returns, or while a minority's second machine catches up|
-|H271|open|P74|`verify` reports a divergence on a correct run if a replay that used a faulty worker's results is abandoned after the exclusion, as when a partition ends ([how it was found](independent-check-scale.md)). A fix let corrupt runs pass, and was undone ([journal](bug-H14-verify-rejects-a-correct-run.md))|
+|H271|partly fixed|P74|`verify` reported a divergence on a correct run for the effects of an excluded worker: an abandoned replay, an unused codec version or unused validation messages. It now traces what each commit used. It still rejects such a run if the logs are of an earlier release, or if that worker contributed to the step's commit and no sound result shows that it was right then ([journal](bug-H271-abandoned-replay.md))|
 |H275|fixed|B4|Just after a takeover, all stages can return to step 0 for a moment, and a promoted standby then drops its only state. See bug-H275-summary-before-the-standby.md|
 |M270|fixed|P65, P241|`status` shows the workers of a relay site as `catching_up` for ever ([how it was found](independent-check-scale.md))|
 |M230|fixed|P13|A restart of a snapshot's holders at the end of a run leaves it in one site|
@@ -199,8 +199,8 @@ those from 400 on in 074dfce0, and those from 500 on in the later work. [promise
 |A290|fixed|B4|On 500 machines, the step that is open when a site is lost stays on the one or two workers that took each stage over. The simulated gap fell from 17 to 4.7 steps on 480 workers, which still misses the target of 3. See bug-A290-open-step.md|
 |A292|fixed|B4|On 192 machines, steps 5 and 6 can take 6 to 12 s instead of 3, because the gateways move to the new reserves. One clean pair of runs supports the fix. See bug-A292-moving-gateways.md|
 |H290|fixed|P9|After a late report, a step can commit on two disks of one site, although a second site has a current replica. See bug-H290-late-report.md|
-|A291|open|P111|After a takeover, a worker can hold 32 states where the disk check counts 27. `DiskUsageTest` has met that on two builds. See bug-a203-disk-check.md|
-|S290|open|P120|`plan` predicted 33 s per step for the 1.3B job on Zen 4 machines that take 52. It now times the tasks with the workers' threads, and predicts 25 s on Zen 5, where an earlier run on other machines took 29. No prediction and run have shared machines since. See where-the-time-goes.md|
+|A291|fixed|P111|After a takeover, a worker held more states than the disk check counted ([journal](bug-A291-disk-check-after-a-takeover.md))|
+|S290|open|P120|`plan` predicted 33 s per step for the 1.3B job on Zen 4 machines that take 52. Its profile has changed since, and one wide layer on shared cores showed no constant error. It needs a prediction and a run on the same idle machines, so it has no test ([journal](bug-S290-plan-underestimates-the-large-job.md))|
 |A226|fixed|P170|After most workers have drained, the rest wait for a takeover as if they were cut off|
 |A18|fixed|B4, P116|Failed output ends the run: a closed terminal, a full log, or a moved `tensorboard/`. An unread pipe stops `commits.jsonl`, and commands whose output is lost exit 0|
 |A19|fixed|P22|An emptied worker leads before it has the log, which stops commits late in a run. A transfer that outlasts 8 steps restarts for ever, without an alert|
@@ -355,7 +355,7 @@ those from 400 on in 074dfce0, and those from 500 on in the later work. [promise
 |H11|fixed|B4|One flipped bit in a message, or (known) a non-finite task on one machine, ends the run as a divergence|
 |H12|fixed|B4, P33|A replica whose messages cannot be decoded is never blamed: the run ends, or stalls without limit|
 |H13|fixed|P33|A slow, always-wrong joiner is never excluded, and halts the run again and again. Known: every exclusion halts it for 11 s|
-|H14|partly fixed|P74|`verify` still rejects a correct run if a faulty worker added every microbatch of a sum that no commit used. Test: `test_verify_accepts_a_complete_sum_that_no_commit_used`. A fix let corrupt runs pass, and was undone ([journal](bug-H14-verify-rejects-a-correct-run.md))|
+|H14|partly fixed|P74|`verify` rejects a correct run if a faulty worker that was never excluded added every microbatch of a sum that no commit used. A corrupt run has the same logs, so no fix is possible, and the message says so ([proof](bug-H14-verify-rejects-a-correct-run.md)). Test: `test_verify_accepts_a_complete_sum_that_no_commit_used`|
 |H15|fixed|P30|Each repetition of a dispute discards the third machine's state transfer, so one faulty worker ends a run with large states|
 |H90|fixed|B4, P32|A non-finite update on one of two replicas ends the run|
 |H91|fixed|P1|Wrong commits of two workers on one machine are not named|
@@ -450,7 +450,7 @@ those from 400 on in 074dfce0, and those from 500 on in the later work. [promise
 |S405|fixed|P49, P334|Printed commands repeated an earlier fork, named the worker that had just exited, dropped `--dry-run` or had unquoted paths, and control characters reached the terminal ([journal](bug-S405-printed-commands.md))|
 |S406|fixed|P71|A worker timed the commits that it fetched, so TensorBoard got speeds that were thousands of times too high ([journal](bug-S406-speed-of-fetched-commits.md))|
 |S407|fixed|P119, P121|`plan` took an unlisted link for unlimited ([journal](bug-S407-unlisted-link.md)). Its underestimate of the 1.3B job's step is S290|
-|S408|partly fixed|P67|The paging rule, the walkthrough and the help texts are corrected. Of the 20 contradictions, the manual no longer has C15, C19 to C24 and C26 to C32. C25 is F414. C2, C16 to C18 and C33 are differences between the brief and the product, which the manual states. No test: these are texts|
+|S408|partly fixed|P67|The manual's errors are corrected, and a test runs the walkthrough's commands. C25 is F414. C2, C16 to C18 and C33 are differences between the brief and the product, which the manual states, and no text can remove ([journal](bug-S408-manual-errors.md))|
 |F414|fixed|P21, P27|Empty workers whose `--join` address is away for 30 s start a second run ([journal](bug-F414-second-run-after-timeout.md))|
 |A402|open|P12, B4|With a commit interval above 1, workers that return from a partition make a healthy cluster repeat its steps. No test: it is a race, which its script hit at the third outage, after 2 minutes|
 |A404|open|P60, P92|A relayed export fails after outages of 3 s, and calls intact checkpoints missing. No test: it needs a network namespace, an outage within each transfer, and a timeout of 60 s|
@@ -458,7 +458,7 @@ those from 400 on in 074dfce0, and those from 500 on in the later work. [promise
 |A406|partly fixed|P23|Three sites were slower than one alone. They no longer are on 498 machines, but two simulated shapes with short steps or few replicas take 1.25 and 1.5 times as long, and have no test ([journal](bug-A406-more-sites-are-slower.md))|
 |A407|open, not checked again|B4|Replicas behind one slow connection kept their microbatches for 17 s while others were idle. No test: it was seen once, has no script, and is a measured time|
 |A408|open|P44, P88|Every start takes quadratic time in the token files, and each file holds a descriptor, or two during a fork. Tests: `test_reads_at_a_start_are_linear_in_the_token_files`, `test_worker_holds_fewer_descriptors_than_token_files`|
-|A409|partly fixed|P119, P120|`plan` no longer takes exponential time in the sites, but 80 machines in 40 sites still take 133 s of CPU time, mostly in the simulation. Test: `PlacementSearchTest.EndsWithManySites`. The rest is a measured speed|
+|A409|fixed|P119, P120|`plan` took exponential time in the sites, and it and a coordinator then took their fifth power. 80 machines in 40 sites now take 61 s of CPU time instead of 391 on loaded cores ([journal](bug-A409-plan-with-many-sites.md))|
 |A410|fixed|B4, P18|Commits stalled while a worker deleted the expired files of a restored backup. Its script, with `cp` for `rsync`, shows it at 074dfce0 and passes now (one run each). No test of its own: it is a measured speed|
 |A411|open|P63, P104|Different values of `runtime.peer_timeout_ms` close healthy sessions. Test: `test_idle_session_survives_a_peer_with_a_longer_timeout`|
 |A414|open|P357|`fork` as root locks the directory's owner out, and `pin` fails on a copy without empty directories. Tests: `test_files_of_a_fork_by_root_belong_to_the_owner_of_the_directory`, `test_pin_accepts_a_copy_without_empty_directories`|
@@ -560,6 +560,15 @@ those from 400 on in 074dfce0, and those from 500 on in the later work. [promise
 |S612|fixed|P49|On a noisy loss, the advice after a divergence abandoned hundreds of healthy steps ([journal](bug-S612-advice-on-a-noisy-loss.md))|
 |A613|fixed|P27|An empty worker was refused for the memory of a new run's defaults ([journal](bug-A613-replacement-needs-more-memory.md))|
 |F614|fixed|P42|A fork to AdamW could keep its delayed microbatches ([journal](bug-F614-fork-to-adamw-keeps-the-delay.md))|
+|S590|fixed|P119, P120|`plan --output` wrote inferred links as if they were listed, and proposed a relay for such a link ([journal](bug-S590-inferred-links-in-a-proposal.md))|
+|S591|fixed|P120|`plan --max-loss-gap` exceeded its limit if it kept the configured placement ([journal](bug-S591-proposal-exceeds-the-loss-gap.md))|
+|F600|fixed|P45, P86, P150|A fork of only `data.train_weights` dropped added token files, or restored an abandoned run's ([journal](bug-F600-new-weights-select-another-runs-files.md))|
+|A601|fixed|P42, P150, B4|A cluster's data fork was confirmed without its list of files, so one later file stalled it ([journal](bug-A601-cluster-fork-without-its-files.md))|
+|A602|fixed|P39, P42, P92|The check of a data fork blocked `pin`, `export` and `fork` during its download ([journal](bug-A602-fork-check-blocks-queries.md))|
+|A603|fixed|P281, B4|After a live data fork, stage 0 downloaded the corpus again before it committed ([journal](bug-A603-second-download-after-a-data-fork.md))|
+|A604|fixed|P281, B4|After a data fork, a start read the replaced corpus, or waited for its bucket ([journal](bug-A604-start-opens-the-replaced-data.md))|
+|F605|fixed|P150|`--set data.train_weights=[]` on a single source was not recorded ([journal](bug-F605-weights-of-a-single-source.md))|
+|A606|fixed|P12, P18, P50|`launch` could not replay across a data fork ([journal](bug-A606-launch-cannot-replay-across-a-data-fork.md))|
 
 ## Promises that conflict
 

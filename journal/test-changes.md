@@ -537,3 +537,4 @@ It also found races or weak assertions in six new tests. Their repairs were not 
 | `test_slow_links_get_a_relay_site_and_the_proposal_launches` | Its `launch` has fixed stages. With injected delays, a relay worker rightly became the guest of a slowed stage. `DetourTest.AStepIsShorterThanTheDirectLinkAllows` checks the same with guests allowed | The first version also gave `plan` fixed stages, which was weaker. This one is what the review proposed |
 | `ArchiveRetentionTest.AbandonedStepsExpireOnceTheForkHasAnArchivedSnapshot` | An archived origin no longer expires the only snapshot (R611) | As strict. The old expectation contradicted the manual |
 | `test_idle_session_survives_a_peer_with_a_longer_timeout`, `test_open_limits.py` | Expected failures of A411 and A408. `MixedTimeoutsTest` replaces the first, and the second is now `test_many_token_files.py` | As strict for the transport, and stricter |
+| `FixedAddressGroup.stop_workers` | It first waits until the asked worker reaches all others. `test_no_sequence_of_starts_changes_the_history` waited for a step that its restarted workers already had, and once stopped the run before two had connected | PENDING |

@@ -77,6 +77,11 @@ class FixedAddressGroup(WorkerGroup):
                           and status, description, [self.processes[name]])
 
     def stop_workers(self, name):
+        """A stop ends only the workers that `name` reaches, so it waits for all of them."""
+        names = {other for other, process in self.processes.items() if process.poll() is None}
+        self.wait_for_status(name, lambda status: names <= {
+            worker["name"] for worker in status["workers"] if worker["state"] != "unreachable"},
+            f"{name} reaches all workers")
         check_success(self.query("stop", name))
         assert set(self.wait_for_exit()) == {3}
 
