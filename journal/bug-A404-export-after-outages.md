@@ -11,6 +11,8 @@ connection, which lost the download. And a holder that did not answer counted as
 **Fix.** The requests for checkpoints, their lease and the inputs are repeated for 10 s while the worker cannot be reached, and the download keeps its offset. If a stage is then missing, the error
 names the workers that have not answered. Waiting inside the relay was rejected: it would miss the direct routes, and would delay `fork` for a dead worker.
 
+**A regression of that fix,** found by a model's test: a worker whose download had timed out was never listed again, so one stalled connection ended an export. Only a listing's timeout excludes a worker now.
+
 **Cost.** A holder that dies during an export costs 10 s for each state that is requested from it, where the next holder was asked at once.
 
-**Tests.** `QueryRetryTest` and `test_export_names_the_unreachable_holder_of_a_stage`.
+**Tests.** `QueryRetryTest`, `CommittedStepTest` and `test_export_names_the_unreachable_holder_of_a_stage`.

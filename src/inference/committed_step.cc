@@ -58,20 +58,15 @@ class SilentSources {
     if (dynamic_cast<const QueryTimeoutError*>(&error) != nullptr) names_.insert(source.name);
   }
 
-  bool Contains(const CheckpointSource& source) const {
-    const std::lock_guard lock(mutex_);
-    return names_.contains(source.name);
-  }
-
-  std::string DescribeMissingStages(const std::vector<size_t>& stages) const {
+  // Returns `description` if there are none, or else `reachable_description` and their names.
+  std::string DescribeAbsence(const std::string& description,
+                              const std::string& reachable_description) const {
     constexpr ptrdiff_t kMaxNameCount = 8;
     const std::lock_guard lock(mutex_);
-    if (names_.empty()) {
-      return fmt::format("found no intact checkpoint of stage {}", fmt::join(stages, ", "));
-    }
+    if (names_.empty()) return description;
     const auto end = std::next(names_.begin(), std::min(kMaxNameCount, std::ssize(names_)));
-    return fmt::format("no reachable worker has stage {}, and there is no answer from {}{}",
-                       fmt::join(stages, ", "), fmt::join(names_.begin(), end, ", "),
+    return fmt::format("{}, and there is no answer from {}{}", reachable_description,
+                       fmt::join(names_.begin(), end, ", "),
                        end != names_.end() ? " and others" : "");
   }
 
@@ -83,19 +78,22 @@ class SilentSources {
 // What the sources hold together.
 class Catalog {
  public:
-  // `step` is the one that the user has named, which a rollback may have abandoned. A silent source
-  // is not listed again, because the wait outlasts the steps that the others list.
+  // `step` is the one that the user has named, which a rollback may have abandoned. A source whose
+  // listing `has_timed_out` is not listed again, because the wait outlasts the steps that the
+  // others list. A download that has timed out does not count: only its connection may have
+  // stalled.
   Catalog(const std::vector<CheckpointSource>& sources, std::optional<Step> step,
-          const std::string& run_selector, ThreadPool& pool,
+          const std::string& run_selector, ThreadPool& pool, std::vector<uint8_t>& has_timed_out,
           std::shared_ptr<SilentSources> silent_sources)
       : silent_sources_(std::move(silent_sources)) {
     std::vector<CheckpointInventory> inventories(sources.size());
     pool.ParallelFor(sources.size(), [&](size_t index) {
-      if (silent_sources_->Contains(sources[index])) return;
+      if (has_timed_out[index] != 0) return;
       try {
         inventories[index] = Deserialize<CheckpointInventory>(sources[index].send_query({}).span(),
                                                               "checkpoint inventory");
       } catch (const Error& error) {
+        if (dynamic_cast<const QueryTimeoutError*>(&error) != nullptr) has_timed_out[index] = 1;
         silent_sources_->RecordFailure(sources[index], error);
       }
     });
@@ -111,7 +109,11 @@ class Catalog {
 
   // Throws Error if the sources have no commit record.
   Step GetNewestStep() const {
-    if (commits_.empty()) throw Error("found no checkpoint of a committed step");
+    if (commits_.empty()) {
+      throw Error("{}",
+                  silent_sources_->DescribeAbsence("found no checkpoint of a committed step",
+                                                   "no reachable worker has a committed step"));
+    }
     return std::max(commits_.rbegin()->first, origin_step_);
   }
 
@@ -140,7 +142,9 @@ class Catalog {
   }
 
   std::string DescribeMissingStages(const std::vector<size_t>& stages) const {
-    return silent_sources_->DescribeMissingStages(stages);
+    return silent_sources_->DescribeAbsence(
+        fmt::format("found no intact checkpoint of stage {}", fmt::join(stages, ", ")),
+        fmt::format("no reachable worker has stage {}", fmt::join(stages, ", ")));
   }
 
   // Returns an empty result if no holder delivers the state.
@@ -274,12 +278,13 @@ CommittedStep LoadCommittedStep(const std::vector<CheckpointSource>& given_sourc
   // All stages are requested at once, so that a slow download does not outlast their retention.
   ThreadPool pool(kMaxConcurrentQueries);
   std::set<Digest> failed_states;
+  std::vector<uint8_t> has_timed_out(sources.size());
   const auto silent_sources = std::make_shared<SilentSources>(sources);
   std::optional<Step> required_step = step;
   std::optional<Step> previous_newest_step;
   Step failed_step;
   for (int attempt = 0; attempt < kMaxAttemptCount; ++attempt) {
-    Catalog catalog(sources, step, run_selector, pool, silent_sources);
+    Catalog catalog(sources, step, run_selector, pool, has_timed_out, silent_sources);
     for (const Digest digest : failed_states) catalog.RemoveState(digest);
     const Step newest_step = catalog.GetNewestStep();
     if (!required_step) required_step = newest_step;

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "base/serialize.h"
+#include "transport/query.h"
 
 namespace farpipe {
 namespace {
@@ -52,6 +53,26 @@ TEST(CommittedStepTest, ALaterSnapshotReplacesStepsThatExpireBeforeTheirDownload
   EXPECT_THROW(LoadCommittedStep({source}, std::nullopt), Error);
   // Steps 13, 17, 21 and so on are the newest in the inventories.
   EXPECT_THAT(worker.downloaded_steps(), testing::ElementsAre(18));
+}
+
+TEST(CommittedStepTest, AWorkerIsListedAgainAfterADownloadHasTimedOut) {
+  AdvancingWorker worker;
+  bool has_stalled = false;
+  const CheckpointSource source{"worker", [&](const CheckpointQuery& query) {
+                                  if (query.state && !std::exchange(has_stalled, true))
+                                    throw QueryTimeoutError("no answer");
+                                  return worker.AnswerQuery(query);
+                                }};
+  EXPECT_THROW(LoadCommittedStep({source}, std::nullopt), Error);
+  EXPECT_EQ(worker.downloaded_steps().size(), 1);
+}
+
+TEST(CommittedStepTest, AWorkerWhoseListingTimesOutIsNamed) {
+  const CheckpointSource source{"worker a", [](const CheckpointQuery& /*query*/) -> SharedBytes {
+                                  throw QueryTimeoutError("no answer");
+                                }};
+  EXPECT_THAT([&] { LoadCommittedStep({source}, std::nullopt); },
+              testing::ThrowsMessage<Error>(testing::HasSubstr("no answer from worker a")));
 }
 
 }  // namespace
