@@ -102,10 +102,12 @@ class Catalog {
     }
     RebuildUnloggedCommits(inventories);
     const StepCatalog steps(std::move(inventories));
-    const int run_index = steps.SelectRun(step, run_selector);
-    if (run_index > 0) origin_step_ = steps.history()[run_index].fork_step;
-    commits_ = steps.ListCommits(run_index);
+    run_index_ = steps.SelectRun(step, run_selector);
+    if (run_index_ > 0) origin_step_ = steps.history()[run_index_].fork_step;
+    commits_ = steps.ListCommits(run_index_);
   }
+
+  int run_index() const { return run_index_; }
 
   // Throws Error if the sources have no commit record.
   Step GetNewestStep() const {
@@ -189,7 +191,8 @@ class Catalog {
   }
 
   std::shared_ptr<SilentSources> silent_sources_;
-  Step origin_step_;  // Of the selected run.
+  int run_index_ = 0;  // Of the selected run.
+  Step origin_step_;
   std::map<Step, CommitRecord> commits_;
   std::map<Digest, Copies> copies_;
 };
@@ -283,9 +286,15 @@ CommittedStep LoadCommittedStep(const std::vector<CheckpointSource>& given_sourc
   std::optional<Step> required_step = step;
   std::optional<Step> previous_newest_step;
   Step failed_step;
+  int run_index = 0;  // The highest that an attempt has selected.
   for (int attempt = 0; attempt < kMaxAttemptCount; ++attempt) {
     Catalog catalog(sources, step, run_selector, pool, has_timed_out, silent_sources);
     for (const Digest digest : failed_states) catalog.RemoveState(digest);
+    if (!step && catalog.run_index() > run_index) {
+      // A fork may have abandoned the steps of the earlier attempts.
+      run_index = catalog.run_index();
+      required_step = previous_newest_step = std::nullopt;
+    }
     const Step newest_step = catalog.GetNewestStep();
     if (!required_step) required_step = newest_step;
     // A step that has outlasted a later one is a snapshot or a pin, and so outlasts the download.

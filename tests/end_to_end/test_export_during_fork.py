@@ -3,7 +3,6 @@
 import os
 from unittest import mock
 
-from known_bugs import expect_failure
 from launched_run import TIMEOUT_SECONDS, check_success, run_farpipe, wait_until
 from run_layout import list_checkpoint_paths
 
@@ -22,5 +21,4 @@ def test_export_selects_the_newest_step_again_after_a_fork(run, faults):
         check_success(run_farpipe("fork", directory, "--fork-at", 5, "--set", "training.steps=20"))
     faults.set_rules()
     exit_status = export.wait(TIMEOUT_SECONDS)
-    with expect_failure("S306"):
-        assert exit_status == 0, log_path.read_text()
+    assert exit_status == 0, log_path.read_text()
