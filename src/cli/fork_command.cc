@@ -5,6 +5,7 @@
 #include <memory>
 #include <thread>
 
+#include "base/file_owner_scope.h"
 #include "base/log_output.h"
 #include "base/terminal_text.h"
 #include "cli/commands.h"
@@ -185,6 +186,11 @@ void AddForkCommand(CLI::App& app) {
                    "Checks and describes the fork, and changes nothing");
   command.callback([options] {
     const ForkRequest complete_request = CreateRequest(*options);
+    std::optional<FileOwnerScope> owner;
+    if (const fs::path& directory = complete_request.record_directory;
+        !directory.empty() && options->output_directory.empty()) {
+      owner.emplace(FindWorkerOwnedPath(directory));
+    }
     const ForkResult result = ForkRun(*options, complete_request);
     PrintResult(result, complete_request);
     if (complete_request.is_dry_run || !options->output_directory.empty()) return;

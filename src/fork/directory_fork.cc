@@ -34,6 +34,15 @@ RunHistory ReadForkableHistory(const ForkRequest& request) {
 
 }  // namespace
 
+// The directory itself may belong to root, as a container's volume does.
+fs::path FindWorkerOwnedPath(const fs::path& directory) {
+  for (const fs::path& state_directory : ListStateDirectories(GetPosixFileSystem(), directory)) {
+    fs::path path = StoreReader(GetPosixFileSystem(), state_directory).GetMetadataPath();
+    if (exists(path)) return path;
+  }
+  return directory;
+}
+
 DirectoryCommit SelectDirectoryCommit(const ForkRequest& request) {
   const RunHistory history = ReadForkableHistory(request);
   std::vector<CheckpointInventory> inventories = ReadInventories(request.record_directory);

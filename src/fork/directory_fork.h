@@ -30,4 +30,7 @@ void CheckForkData(const RunHistory& history, const std::filesystem::path& direc
 // fork writes the others.
 ForkResult ForkDirectory(const ForkRequest& request);
 
+// Returns the path for a FileOwnerScope in an output directory or a state directory.
+std::filesystem::path FindWorkerOwnedPath(const std::filesystem::path& directory);
+
 }  // namespace farpipe
