@@ -8,6 +8,6 @@
 
 **Fix.** `WorkerInfo::owned_archive` is the digest of the location, and only a worker with the same location inherits.
 
-**Limits.** Workers that name one archive differently do not inherit from each other. `archive_owner` itself still names no archive, so a directory that has used one archive may add forks to another one of the same run.
+**Limits.** Workers that name one archive differently do not inherit from each other. `archive_owner` itself named no archive until [R551](bug-R551-copy-with-its-own-archive.md).
 
 **Test.** `test_the_owner_of_another_archive_passes_on_no_ownership`.

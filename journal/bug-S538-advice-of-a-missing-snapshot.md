@@ -1,13 +1,15 @@
-# S538: a late worker's advice names a step that never was a snapshot (open)
+# S538: a late worker's advice named a step that never was a snapshot
 
 **Found by** an independent model's tests of 143c00ee, which caused it.
 
-**How it shows.** `checkpoint.snapshot_every` is changed while the loss rises, and a worker is added. After the divergence its command fails with "run 0 does not retain step 192", and changes nothing.
-The command of a worker that holds an early step runs.
+**How it showed.** `checkpoint.snapshot_every` was changed while the loss rose, and a worker was added. After the divergence its command failed with "run 0 does not retain step 192", and changed nothing.
 
-**Cause.** A worker without a healthy checkpoint applies the present retention policy to the whole log (`ListClusterSnapshots`).
+**Cause.** A worker without a healthy checkpoint applied its present settings to the whole log (`ListClusterSnapshots`), a second way to list what a run retains.
 
-**Why it is open.** Only the peers know which steps they hold, and the advice reads only the worker's directory. Without the estimate, every late worker would name a diverged step again (S404),
-whose fork succeeds and is worse than a refusal. A fix would keep the peers' last inventories for the advice.
+**Fix.** The advice takes the node's list, which the end of a run uses too (`Node::ListRetainedSteps`). It has the pins, among them the snapshots of earlier settings, follows the peers' settings, and omits the steps that were never saved.
 
-**Test.** None: the reproduction needs a worker that joins between the rise and the divergence, which depends on timing.
+**Wrong guess.** It seemed to need the peers' inventories, and a test seemed to depend on timing. Blocked writes hold the run at a step.
+
+**Limit.** The list says what the cluster should hold. After a restore from the archive, an older snapshot may exist only there; the command is then refused, and names the retained steps.
+
+**Test.** `test_advice_names_a_stored_step_after_a_change_of_the_snapshot_interval`.

@@ -197,7 +197,8 @@ Step RestoreStateDirectory(ArchiveReader& archive, const RestoreRequest& request
   if (!files.HasPolicy()) files.ApplyPolicyChange({.policy = request.policy});
   // A new worker of a copy restores the origin of the copy's fork too.
   if (archive.run_ids().contains(GetCurrentRunIndex(history))) {
-    RecordDirectoryIdentity(request.state_directory);
+    RecordArchiveUse(request.state_directory, archive.location(), GetCurrentRunIndex(history),
+                     /*is_new_archive=*/false);
   }
   AbandonRestore(request.state_directory);
   return *step;

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <bit>
 
-#include "archive/directory_owner.h"
 #include "archive/run_record_writer.h"
 #include "archive/step_writer.h"
 #include "store/stored_record.h"
@@ -51,7 +50,6 @@ void ArchiveWriter::UpdateRecord() {
   if (has_record_ && list_versions() == record_versions_) return;
   has_record_ = false;
   UploadRunRecord(archive_, history(), {options_.source.state_directory});
-  is_copy_ = IsCopiedDirectory(options_.source.state_directory);
   record_versions_ = list_versions();
   has_record_ = true;
 }
@@ -77,8 +75,10 @@ bool ArchiveWriter::IsSpared(StepId id) const {
 
 void ArchiveWriter::DeleteExpiredSteps(const ArchiveRetention& retention) {
   if (is_copy_) {
-    throw Error("{} is a copy, so it deletes nothing; empty its `{}` if the original is gone",
-                options_.source.state_directory.string(), kArchiveOwnerName);
+    throw Error(
+        "{} is a copy, or was added to one, so it deletes nothing; empty its `{}` if the "
+        "original is gone",
+        options_.source.state_directory.string(), kArchiveOwnerName);
   }
   // A restart may have omitted the setting, and the archive has the only copies.
   last_spared_step_.reset();
@@ -277,6 +277,8 @@ bool ArchiveWriter::RunRound(const LocalContents& local) {
     return false;
   }
   UpdateRecord();
+  is_copy_ = IsCopy(MergePeerRoles(
+      ReadArchiveRole(options_.source.state_directory, archive_.location()), peer_roles_));
   UploadPins(local.pins);
   archive_.ReadManifests(history());
   claims_.ObserveClaims();

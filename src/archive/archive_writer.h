@@ -1,6 +1,7 @@
 #pragma once
 
 #include "archive/archive_retention.h"
+#include "archive/directory_owner.h"
 #include "archive/local_contents.h"
 #include "archive/task_claims.h"
 
@@ -32,6 +33,8 @@ class ArchiveWriter {
   bool RunRound(const LocalContents& local);
 
   void SetPolicy(const RetentionPolicy& policy) { options_.source.policy = policy; }
+  // They apply even before the directory has recorded them.
+  void SetPeerRoles(const PeerRoles& roles) { peer_roles_ = roles; }
 
   // These describe the listing of the last round.
   bool has_record() const { return has_record_; }
@@ -84,7 +87,8 @@ class ArchiveWriter {
   bool is_current_ = false;
   bool awaits_other_holders_ = false;
   std::optional<StepId> last_spared_step_;
-  bool is_copy_ = false;  // See IsCopiedDirectory.
+  PeerRoles peer_roles_;
+  bool is_copy_ = false;  // See IsCopy.
   std::string deletion_error_;
   std::string task_error_;
   int task_failure_count_ = 0;  // Since the last task that succeeded.

@@ -126,6 +126,12 @@ class Archiver::Implementation {
     peer_rules_ = rules;
   }
 
+  void SetPeerRoles(const PeerRoles& roles) {
+    const std::lock_guard lock(mutex_);
+    peer_roles_ = roles;
+    if (std::exchange(awaits_peer_roles_, false)) changed_.notify_all();
+  }
+
   void SetMaxBytesPerSecond(double rate) {
     const std::lock_guard lock(mutex_);
     max_bytes_per_second_ = rate;
@@ -169,6 +175,17 @@ class Archiver::Implementation {
   // Requires the lock.
   bool HasFinished() const { return status_.snapshot_step == options_.source.policy.final_step; }
 
+  // Returns roles that are not older than the removals in `pins`.
+  PeerRoles WaitForPeerRoles(const PinSet& pins) {
+    const bool has_new_removal = std::ranges::any_of(
+        pins, [&](const Pin& pin) { return pin.is_removal && !local_.pins.contains(pin); });
+    std::unique_lock lock(mutex_);
+    awaits_peer_roles_ = options_.has_peers && has_new_removal;
+    changed_.wait(lock, [&] { return is_cancelled_ || !awaits_peer_roles_; });
+    if (awaits_peer_roles_) throw Error("the upload was cancelled");
+    return peer_roles_;
+  }
+
   // Returns whether to continue at once.
   bool UpdateArchive(uint64_t request_count) try {
     writer_.claims().RenewClaims();
@@ -176,6 +193,7 @@ class Archiver::Implementation {
     source.policy = GetPolicy();
     writer_.SetPolicy(source.policy);
     LocalContents local = ReadLocalContents(source);
+    writer_.SetPeerRoles(WaitForPeerRoles(local.pins));
     const bool has_changed = local != local_ || request_count != seen_request_count_;
     seen_request_count_ = request_count;
     local_ = std::move(local);
@@ -335,6 +353,8 @@ class Archiver::Implementation {
   ArchiveStatus status_;
   std::map<Step, Clock::time_point> snapshot_times_;  // Of their commits, until they are archived.
   std::set<RetentionRule> peer_rules_;
+  PeerRoles peer_roles_;
+  bool awaits_peer_roles_ = false;
   std::set<Step> needed_steps_;
   double max_bytes_per_second_ = 0;
   uint64_t request_count_ = 0;  // Counts the snapshots of OnCommit.
@@ -362,6 +382,8 @@ bool Archiver::OnCommit(Step step) { return implementation_->OnCommit(step); }
 void Archiver::SetPeerRules(const std::set<RetentionRule>& rules) {
   implementation_->SetPeerRules(rules);
 }
+
+void Archiver::SetPeerRoles(const PeerRoles& roles) { implementation_->SetPeerRoles(roles); }
 
 void Archiver::SetMaxBytesPerSecond(double rate) { implementation_->SetMaxBytesPerSecond(rate); }
 

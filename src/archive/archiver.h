@@ -3,6 +3,7 @@
 #include <memory>
 
 #include "archive/archive_status.h"
+#include "archive/directory_owner.h"
 #include "archive/local_contents.h"
 #include "config/runtime_settings.h"
 
@@ -15,6 +16,7 @@ struct ArchiverOptions {
   std::string owner;                        // See TaskClaims.
   int thread_count = 1;                     // Of the training, which has priority.
   bool is_paused = false;                   // It then deletes nothing, and runs no command.
+  bool has_peers = false;                   // If so, call Archiver::SetPeerRoles regularly.
   // Gets each new error, on the archiver's thread.
   std::function<void(const std::string&)> on_warning;
 };
@@ -32,6 +34,8 @@ class Archiver {
   bool OnCommit(Step step);
   // All workers must upload the same snapshots. See RetentionPolicy::peer_rules.
   void SetPeerRules(const std::set<RetentionRule>& rules);
+  // A pin's removal may have come from a copy, so its upload waits for the next call.
+  void SetPeerRoles(const PeerRoles& roles);
   // 0 is no limit.
   void SetMaxBytesPerSecond(double rate);
   // Whether retention must keep the local checkpoints of `step` for now.

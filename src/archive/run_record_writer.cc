@@ -52,12 +52,12 @@ void UploadRunRecord(ArchiveReader& archive, const RunHistory& history,
   }
   CheckArchiveAcceptsRun(archive, history);
   if (!archive.run_ids().empty() && !archive.run_ids().contains(GetCurrentRunIndex(history))) {
-    CheckDirectoriesOwnArchive(state_directories, archive.location());
+    CheckDirectoriesOwnArchive(state_directories, archive.location(),
+                               archive.run_ids().rbegin()->first);
   }
   for (const std::filesystem::path& directory : state_directories) {
-    if (archive.run_ids().empty() || !IsCopiedDirectory(directory)) {
-      RecordDirectoryIdentity(directory);
-    }
+    RecordArchiveUse(directory, archive.location(), GetCurrentRunIndex(history),
+                     /*is_new_archive=*/archive.run_ids().empty());
   }
   const std::string prefix = GetArchiveKey(
       fmt::format("runs/{}-{}-", GetCurrentRunIndex(history), history.back().run_id.ToHex()));

@@ -1,1 +1,1 @@
-farpipe_add_library(client farpipe_status)
+farpipe_add_library(client farpipe_status farpipe_protocol)

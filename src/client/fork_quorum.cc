@@ -18,28 +18,30 @@ bool WereAllMet(const std::vector<KnownWorker>& workers) {
 }
 
 // Both are sorted by name. A worker that has left has restarted if it runs again, and so has not
-// met this side since its start. So both halves win only if each has seen the other one leave.
+// met this side since its start. If each half has seen the other one drain, both know that the
+// drains were concurrent, and the names decide.
 bool WinsTie(const std::vector<WorkerName>& voters,
              const std::vector<KnownWorker>& absent_workers) {
-  return !voters.empty() &&
-         ((WereAllMet(absent_workers) && voters.front() < absent_workers.front().name) ||
-          std::ranges::all_of(absent_workers, &KnownWorker::has_left));
+  if (voters.empty()) return false;
+  const bool have_all_left = std::ranges::all_of(absent_workers, &KnownWorker::has_left);
+  if (voters.front() < absent_workers.front().name) {
+    return have_all_left || WereAllMet(absent_workers);
+  }
+  return have_all_left && std::ranges::none_of(absent_workers, &KnownWorker::has_left_concurrently);
 }
 
 }  // namespace
 
 void ForkQuorum::AddReport(const WorkerName& reporter, RosterReport report) {
-  std::vector<WorkerName> met_names;
-  std::vector<WorkerName> second_hand_names;
+  std::vector<WorkerName> names;
   for (const KnownWorker& worker : std::exchange(report.workers, {})) {
     AddKnownWorker(worker);
-    if (worker.was_met) met_names.push_back(worker.name);
-    if (worker.is_second_hand) second_hand_names.push_back(worker.name);
+    if (worker.was_met || (report.has_stored_roster && !worker.is_second_hand)) {
+      names.push_back(worker.name);
+    }
   }
-  std::ranges::sort(met_names);
-  std::ranges::sort(second_hand_names);
-  second_hand_names_[reporter] = std::move(second_hand_names);
-  met_names_[reporter] = std::move(met_names);
+  std::ranges::sort(names);
+  first_hand_names_[reporter] = std::move(names);
   AddKnownWorker({.name = reporter, .was_met = true});
   reports_[reporter] = std::move(report);
 }
@@ -48,7 +50,10 @@ void ForkQuorum::AddKnownWorker(const KnownWorker& worker) {
   KnownWorker& known = known_workers_.try_emplace(worker.name, worker).first->second;
   if (known.address.empty()) known.address = worker.address;
   known.was_met |= worker.was_met;
-  known.has_left |= worker.has_left;
+  if (!worker.has_left) return;
+  known.has_left_concurrently =
+      worker.has_left_concurrently && (!known.has_left || known.has_left_concurrently);
+  known.has_left = true;
 }
 
 std::vector<KnownWorker> ForkQuorum::ListAbsentWorkers() const {
@@ -64,21 +69,25 @@ bool ForkQuorum::HasReport(bool RosterReport::*property, bool value) const {
                              [&](const auto& entry) { return entry.second.*property == value; });
 }
 
-// A stored roster lacks the workers that have expired in it, but not yet in another one.
+// A roster that lacks a worker may never have had it, so an expired entry does not count either.
 bool ForkQuorum::IsVoter(const WorkerName& reporter,
                          const std::vector<KnownWorker>& absent_workers) const {
   return std::ranges::all_of(absent_workers, [&](const KnownWorker& worker) {
-    return std::ranges::binary_search(met_names_.at(reporter), worker.name) ||
-           (reports_.at(reporter).has_stored_roster &&
-            !std::ranges::binary_search(second_hand_names_.at(reporter), worker.name));
+    return std::ranges::binary_search(first_hand_names_.at(reporter), worker.name);
   });
 }
 
-bool ForkQuorum::MayLackWorkers() const {
-  return HasReport(&RosterReport::is_lost) && std::ranges::none_of(reports_, [](const auto& entry) {
-           const RosterReport& report = entry.second;
-           return !report.is_lost && (report.has_commit || report.has_stored_roster);
-         });
+std::set<WorkerName> ForkQuorum::ListLostRosters() const {
+  std::set<WorkerName> names;
+  for (const auto& [name, report] : reports_) {
+    if (report.is_lost) names.insert(name);
+    names.insert(report.lost_names.begin(), report.lost_names.end());
+  }
+  for (const auto& [name, report] : reports_) {
+    std::erase_if(names,
+                  [&](const WorkerName& lost) { return report.covered_names.contains(lost); });
+  }
+  return names;
 }
 
 std::string ForkQuorum::FindForceReason(const std::vector<KnownWorker>& absent_workers) const {
@@ -116,14 +125,14 @@ std::string ForkQuorum::FindStepReason(const std::vector<KnownWorker>& absent_wo
 }
 
 void ForkQuorum::CheckRequest(const ForkRequest& request, Step last_step) const {
-  if (MayLackWorkers() && !(request.is_forced && request.step)) {
+  if (const std::set<WorkerName> names = ListLostRosters();
+      !names.empty() && !(request.is_forced && request.step)) {
     throw Error(
-        "the workers that answer have lost their list of the run's workers with the files "
-        "`metadata` "
-        "and `audit_findings`, so others may have later commits or a later fork. Name or start "
-        "those "
-        "too. If there are none, add --force and --fork-at STEP; the last commit here is step {}",
-        last_step);
+        "the list of the run's workers was lost with the files `metadata` and `audit_findings` of "
+        "{}, and no worker from before that loss answers, so others may have later commits or a "
+        "later fork. Name or start those too. If there are none, add --force and --fork-at STEP; "
+        "the last commit here is step {}",
+        fmt::join(names, ", "), last_step);
   }
   const std::vector<KnownWorker> absent_workers = ListAbsentWorkers();
   if (absent_workers.empty()) return;

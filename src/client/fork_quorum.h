@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "fork/fork_changes.h"
 #include "protocol/membership/roster_report.h"
@@ -27,18 +28,16 @@ class ForkQuorum {
   bool HasReport(bool RosterReport::*property, bool value = true) const;
   // Whether `absent_workers` count `reporter` among their known workers.
   bool IsVoter(const WorkerName& reporter, const std::vector<KnownWorker>& absent_workers) const;
-  // Whether a worker has lost its roster, and no other one's makes up for that.
-  bool MayLackWorkers() const;
+  // The workers that have lost their rosters, unless another one's makes up for that.
+  std::set<WorkerName> ListLostRosters() const;
   // These return why a fork needs that option, or an empty string.
   std::string FindForceReason(const std::vector<KnownWorker>& absent_workers) const;
   std::string FindStepReason(const std::vector<KnownWorker>& absent_workers) const;
 
   std::map<WorkerName, KnownWorker> known_workers_;
   std::map<WorkerName, RosterReport> reports_;  // Without their `workers`.
-  // By reporter, sorted: the workers that it has met since its start, and those that it has never
-  // met.
-  std::map<WorkerName, std::vector<WorkerName>> met_names_;
-  std::map<WorkerName, std::vector<WorkerName>> second_hand_names_;
+  // By reporter, sorted: the workers that it has met since its start, or at any time.
+  std::map<WorkerName, std::vector<WorkerName>> first_hand_names_;
 };
 
 }  // namespace farpipe

@@ -8,6 +8,8 @@
 
 #include "base/file_owner_scope.h"
 #include "client/run_locator.h"
+#include "client/stored_metadata.h"
+#include "fork/directory_fork.h"
 #include "kernels/thread_pool.h"
 #include "store/process_locks.h"
 #include "store/retention_files.h"
@@ -66,12 +68,6 @@ std::vector<fs::path> FindStateDirectories(const PinTargets& targets) {
   return directories;
 }
 
-// The state directory itself may belong to root, as a container's volume does.
-fs::path FindWorkerOwnedPath(const fs::path& directory) {
-  const fs::path path = StoreReader(GetPosixFileSystem(), directory).GetMetadataPath();
-  return exists(path) ? path : directory;
-}
-
 // A worker reads its pins only at its start, which the lock delays.
 PinInventory AddPinsToDirectory(const fs::path& directory, const PinSet& pins) {
   FileSystem& file_system = GetPosixFileSystem();
@@ -86,6 +82,11 @@ PinInventory AddPinsToDirectory(const fs::path& directory, const PinSet& pins) {
 }
 
 std::unique_ptr<DirectoryLock> LockTrainerRetention(const fs::path& directory) {
+  // A copy of the directory may lack this empty one, which has the lock.
+  if (const fs::path path = directory / kCheckpointDirectoryName; !exists(path)) {
+    const FileOwnerScope owner(FindWorkerOwnedPath(directory));
+    GetPosixFileSystem().CreateDirectory(path);
+  }
   const RetentionFiles files(GetPosixFileSystem(), directory);
   for (const auto deadline = Clock::now() + kBusyDirectoryTimeout; Clock::now() < deadline;) {
     if (std::unique_ptr<DirectoryLock> lock = files.TryLockRetention()) return lock;
@@ -131,8 +132,13 @@ PinInventory MergePinInventories(const std::vector<PinInventory>& inventories) {
   return merged;
 }
 
-PinInventory ReadPinTargets(const PinTargets& targets) {
-  if (NamesAddresses(targets)) return MergePinInventories(PinHolders(targets, {}).AddPins({}));
+PinInventory ReadPinTargets(const PinTargets& targets, std::vector<std::string>& errors) {
+  if (NamesAddresses(targets)) {
+    PinHolders holders(targets, {});
+    const std::vector<PinInventory> inventories = holders.AddPins({});
+    std::ranges::copy(holders.errors(), std::back_inserter(errors));
+    return MergePinInventories(inventories);
+  }
   std::vector<PinInventory> inventories;
   for (const fs::path& directory : FindStateDirectories(targets)) {
     inventories.push_back(ReadPinInventory(GetPosixFileSystem(), directory));
@@ -151,7 +157,7 @@ PinHolders::PinHolders(const PinTargets& targets, const std::set<Step>& leased_s
 void PinHolders::AddDirectories(const PinTargets& targets, const std::set<Step>& leased_steps) {
   const std::vector<fs::path> directories = FindStateDirectories(targets);
   for (const std::string& target : targets.targets) CheckIsNotEarlierStore(target);
-  named_history_ = ReadPinTargets(targets).history;
+  named_history_ = ReadPinTargets(targets, errors_).history;
   std::vector<fs::path> running_directories;
   for (const auto deadline = Clock::now() + kBusyDirectoryTimeout;;) {
     running_directories.clear();
@@ -174,7 +180,11 @@ void PinHolders::AddDirectories(const PinTargets& targets, const std::set<Step>&
   for (const fs::path& directory : directories) {
     if (std::ranges::count(running_directories, directory) > 0) continue;
     if (IsTrainDirectory(directory)) trainer_locks_.push_back(LockTrainerRetention(directory));
-    holders_.emplace_back(std::bind_front(AddPinsToDirectory, directory));
+    StoredSites sites = ReadStoredSites(directory);
+    known_sites_.merge(sites.peer_sites);
+    known_sites_.insert(sites.own_site);
+    known_worker_count_ = std::max(known_worker_count_, sites.peer_count + 1);
+    holders_.push_back({directory, sites.own_site, std::bind_front(AddPinsToDirectory, directory)});
   }
   is_local_run_ = trainer_locks_.size() == directories.size();
   is_whole_run_ |= is_local_run_;
@@ -193,16 +203,14 @@ void PinHolders::AddCluster(const std::string& addresses, const fs::path& secret
            (run.phase == "paused" || std::ranges::count(run.stages, "", &StageStatus::leader) == 0);
   };
   is_whole_run_ = found.errors.empty() && std::ranges::any_of(contacts, knows_all_workers);
-  std::set<std::string> known_sites;
-  std::set<std::string> reached_sites;
+  std::map<WorkerName, std::string> worker_sites;
   for (const RunLocator::Contact& contact : contacts) {
     for (const WorkerStatus& worker : contact.status.run.workers) {
-      known_sites.insert(worker.site);
-      if (found.routes.contains(worker.name)) reached_sites.insert(worker.site);
+      known_sites_.insert(worker.site);
+      if (!worker.site.empty()) worker_sites[worker.name] = worker.site;
     }
   }
-  known_sites.erase("");
-  is_site_cut_off_ = known_sites.size() > 1 && reached_sites.size() == 1;
+  known_worker_count_ = worker_sites.size();
   archive_status_fetcher_ =
       std::bind_front(FetchArchiveStatus, locator.client(), contacts.at(0).address,
                       contacts.at(0).status.archive.location);
@@ -210,12 +218,26 @@ void PinHolders::AddCluster(const std::string& addresses, const fs::path& secret
     lease_ = std::make_unique<RetentionLease>(locator.client(), leased_steps);
   }
   for (const auto& entry : found.routes) {
-    holders_.emplace_back(
-        [this, client = locator.client(), route = entry.second](const PinSet& pins) {
-          if (lease_) lease_->Acquire(route);
-          return client.AddPins(route, pins);
-        });
+    holders_.push_back(
+        {"worker " + entry.first, worker_sites[entry.first],
+         [this, client = locator.client(), route = entry.second](const PinSet& pins) {
+           if (lease_) lease_->Acquire(route);
+           return client.AddPins(route, pins);
+         }});
   }
+}
+
+bool PinHolders::LacksSecondSite() const {
+  const auto count_sites = [](const std::set<std::string>& sites) {
+    return sites.size() - sites.count("");
+  };
+  std::set<std::string> holder_sites;
+  for (const Holder& holder : holders_) holder_sites.insert(holder.site);
+  // The directories of earlier releases do not record their own sites.
+  if (holder_sites.contains("") && errors_.empty() && holders_.size() >= known_worker_count_) {
+    return false;
+  }
+  return count_sites(known_sites_) > 1 && count_sites(holder_sites) < 2;
 }
 
 std::vector<PinInventory> PinHolders::AddPins(const PinSet& pins) {
@@ -225,17 +247,18 @@ std::vector<PinInventory> PinHolders::AddPins(const PinSet& pins) {
   ThreadPool pool(static_cast<int>(std::min(holders_.size(), kMaxConcurrentQueries)));
   pool.ParallelFor(holders_.size(), [&](size_t index) {
     try {
-      PinInventory inventory = holders_[index](pins);
+      PinInventory inventory = holders_[index].add_pins(pins);
       const std::lock_guard lock(mutex);
       inventories.push_back(std::move(inventory));
     } catch (const Error& error) {
       const std::lock_guard lock(mutex);
       last_error = error.what();
-      holders_[index] = nullptr;
+      errors_.push_back(fmt::format("{}: {}", holders_[index].name, last_error));
+      holders_[index].add_pins = nullptr;
       is_whole_run_ = false;
     }
   });
-  std::erase(holders_, nullptr);
+  std::erase_if(holders_, [](const Holder& holder) { return !holder.add_pins; });
   // A directory's address may be stale, and belong to a worker of another run.
   for (const PinInventory& inventory : inventories)
     MergeRunHistory(named_history_, inventory.history);

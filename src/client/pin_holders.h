@@ -20,7 +20,8 @@ struct PinTargets {
 };
 
 // Returns what the named directories hold, or else all workers that answer. Changes nothing.
-PinInventory ReadPinTargets(const PinTargets& targets);
+// Appends PinHolders::errors to `errors`.
+PinInventory ReadPinTargets(const PinTargets& targets, std::vector<std::string>& errors);
 
 // Everything that stores the pins of a run and can be reached: the running workers of the cluster,
 // the named directories of stopped workers, and that of `train`. While this exists, none of them
@@ -42,28 +43,36 @@ class PinHolders {
   bool IsWholeRun() const { return is_whole_run_; }
   // Whether a cluster is running, and some of its workers may not have answered.
   bool MayMissRunningWorkers() const { return lease_ != nullptr && !is_whole_run_; }
-  // Whether a running cluster has several sites, and only the workers of one have answered.
-  bool IsSiteCutOff() const { return is_site_cut_off_; }
+  // Whether the run has several sites, and the holders that have never failed may all be in one.
+  bool LacksSecondSite() const;
+  // One for each holder that has failed, with its name.
+  const std::vector<std::string>& errors() const { return errors_; }
   // Whether the run is one of `train`, and so has one disk only.
   bool IsLocalRun() const { return is_local_run_; }
   // Null unless a cluster is running.
   const ArchiveStatusFetcher& archive_status_fetcher() const { return archive_status_fetcher_; }
 
  private:
-  using Holder = std::function<PinInventory(const PinSet&)>;
+  struct Holder {
+    std::string name;
+    std::string site;  // Empty if it is unknown.
+    std::function<PinInventory(const PinSet&)> add_pins;
+  };
 
   void AddDirectories(const PinTargets& targets, const std::set<Step>& leased_steps);
   void AddCluster(const std::string& addresses, const std::filesystem::path& secret_file,
                   const std::set<Step>& leased_steps);
 
   std::vector<Holder> holders_;
+  std::vector<std::string> errors_;
+  std::set<std::string> known_sites_;
+  size_t known_worker_count_ = 0;
   RunHistory named_history_;  // Of the named directories, and of the answers so far.
   std::unique_ptr<RetentionLease> lease_;
   std::vector<std::unique_ptr<DirectoryLock>> trainer_locks_;
   ArchiveStatusFetcher archive_status_fetcher_;
   bool is_whole_run_ = false;
   bool is_local_run_ = false;
-  bool is_site_cut_off_ = false;
 };
 
 // Throws Error if the inventories belong to different runs.

@@ -127,7 +127,10 @@ std::string ListSteps(const PinRequest& request, const PinInventory& inventory) 
 
 PinResult ExecutePinRequest(const PinRequest& request) {
   if (request.steps.empty() && !request.removes) {
-    return {ListSteps(request, ReadPinTargets(request.targets))};
+    PinResult result;
+    result.listing = ListSteps(request, ReadPinTargets(request.targets, result.warnings));
+    for (std::string& warning : result.warnings) warning.insert(0, "the listing omits ");
+    return result;
   }
   auto holders = std::make_unique<PinHolders>(request.targets,
                                               request.removes ? std::set<Step>() : request.steps);
@@ -141,10 +144,13 @@ PinResult ExecutePinRequest(const PinRequest& request) {
   if (!changes.empty() && answers.size() < 2 && !holders->IsLocalRun()) {
     result.warnings.emplace_back(
         "no second worker has the change yet; the others learn it when they reach this one");
-  } else if (!request.removes && holders->IsSiteCutOff()) {
+  } else if (!request.removes && holders->LacksSecondSite()) {
     result.warnings.emplace_back(
         "no worker of another site has the pin yet. If those sites finish the run before they "
         "reach this one, they exit without a copy of the step, so keep this site's directories");
+  }
+  if (!result.warnings.empty()) {
+    std::ranges::copy(holders->errors(), std::back_inserter(result.warnings));
   }
   result.listing = ListSteps(request, after);
   if (request.removes) return result;

@@ -5,7 +5,6 @@
 #include "fork/fork_changes.h"
 #include "fork/recovery_step.h"
 #include "fork/retained_commits.h"
-#include "store/retention_policy.h"
 #include "store/state_directories.h"
 
 namespace farpipe {
@@ -28,24 +27,14 @@ LossHistory ReadLosses(const std::filesystem::path& directory, const RunHistory&
   return losses;
 }
 
-// A worker that joined late may hold no early step, but its peers retain these.
-std::set<Step> ListClusterSnapshots(const Config& config, const LossHistory& losses) {
-  const RetentionPolicy policy =
-      CreateRetentionPolicy(config.runtime, config.definition, config.history);
-  std::set<Step> steps;
-  for (const auto& [step, loss] : losses.losses) {
-    if (policy.IsRetainedSnapshot(step, losses.losses.rbegin()->first)) steps.insert(step);
-  }
-  return steps;
-}
-
 // Returns the first retained step if none is known to precede the divergence. Requires one.
-Step SelectRecoveryStep(const Config& config, const RetainedCommits& commits,
-                        const LossHistory& losses, bool has_all_stages) {
+Step SelectRecoveryStep(const RetainedCommits& commits, const LossHistory& losses,
+                        const std::optional<std::set<Step>>& cluster_steps) {
   std::set<Step> candidates;
   for (const auto& [step, commit] : commits.commits()) candidates.insert(step);
-  if (!has_all_stages && !FindRecoveryStep(losses, candidates)) {
-    candidates.merge(ListClusterSnapshots(config, losses));
+  // A worker that joined late may hold no early step.
+  if (cluster_steps && !FindRecoveryStep(losses, candidates)) {
+    candidates.insert(cluster_steps->begin(), cluster_steps->end());
   }
   return FindRecoveryStep(losses, candidates).value_or(*candidates.begin());
 }
@@ -66,8 +55,10 @@ double SelectLearningRate(double rate, Step step, const RunHistory& history) {
 // Any fork after the selected commit may have caused the divergence, so the advice undoes all their
 // changes except that of the run's length.
 std::string AddRecoveryAdvice(const std::string& failure, const Config& config,
-                              const std::filesystem::path& directory, bool has_all_stages,
+                              const std::filesystem::path& directory,
+                              const std::optional<std::set<Step>>& cluster_steps,
                               const ForkTarget& target) try {
+  const bool has_all_stages = !cluster_steps;
   const RetainedCommits commits(ReadInventories(directory), has_all_stages);
   if (commits.commits().empty()) {
     return failure +
@@ -75,7 +66,7 @@ std::string AddRecoveryAdvice(const std::string& failure, const Config& config,
            "optimizer.learning_rate";
   }
   const LossHistory losses = ReadLosses(directory, config.history, commits);
-  const Step step = SelectRecoveryStep(config, commits, losses, has_all_stages);
+  const Step step = SelectRecoveryStep(commits, losses, cluster_steps);
   OptimizerSettings optimizer = config.definition.optimizer;
   std::vector<std::string> overrides;
   ForkTarget arguments = target.empty() ? ForkTarget{directory} : target;

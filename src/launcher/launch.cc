@@ -269,7 +269,7 @@ int LaunchRun(LaunchOptions options) {
   }
   if (cluster.failure_kind() == FailureKind::kDivergence) {
     throw Error("{}", AddRecoveryAdvice(cluster.failure(), output.config(), output.path(),
-                                        /*has_all_stages=*/true));
+                                        /*cluster_steps=*/std::nullopt));
   }
   if (!cluster.failure().empty()) throw Error("{}", cluster.failure());
   LogToStdout("Stopped after step {}. Run the same command again to resume.", report.GetLastStep());

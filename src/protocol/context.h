@@ -79,7 +79,9 @@ struct Context {
   bool has_arithmetic_error = false;  // A job threw ArithmeticError, or a state changed in memory.
   // By the coordinator's measurements, this worker is too slow to lead or to coordinate.
   bool has_slow_cpu = false;
-  std::optional<Digest> owned_archive;      // See Node::MarkArchiveOwner.
+  // This directory's RosterLoss is neither repaired nor expired.
+  bool has_lost_roster = options.has_lost_roster;
+  ArchiveClaim archive_claim;               // See Node::SetArchiveClaim.
   std::optional<MirrorCheck> leader_check;  // A new one of this worker, for FinishTracker.
   std::optional<MirrorCheck> mirror_check;  // Set while one is current. See FinishTracker.
   bool is_finished = false;                 // See FinishTracker.

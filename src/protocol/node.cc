@@ -62,7 +62,6 @@ void Node::ForgetWorker(const WorkerName& name) {
 RosterReport Node::CreateRosterReport() const {
   RosterReport report = implementation_->status.roster().CreateReport();
   report.is_restored = implementation_->disk.IsOpen();
-  report.has_commit = implementation_->ledger.GetAgreedStep() > Step(0);
   report.is_running = !implementation_->context.options.is_paused;
   return report;
 }
@@ -139,14 +138,36 @@ const std::set<RetentionRule>& Node::GetPeerRules() const {
   return implementation_->context.retention.peer_rules;
 }
 
-void Node::MarkArchiveOwner(Digest archive_id) {
-  implementation_->context.owned_archive = archive_id;
+std::set<Step> Node::ListRetainedSteps() const {
+  const Context& context = implementation_->context;
+  std::set<Step> steps;
+  for (const auto& [step, reason] : context.ListLineageSteps(GetCommittedStep())) {
+    const bool was_discarded =
+        reason == RetentionReason::kSnapshot && context.retention_history &&
+        context.retention_history->WasDiscarded(context.retention, context.options.history, step);
+    if (!was_discarded) steps.insert(step);
+  }
+  return steps;
 }
 
-bool Node::ReachesArchiveOwner(Digest archive_id) const {
-  return std::ranges::any_of(
-      implementation_->membership.ListReachable(),
-      [&](const WorkerInfo* worker) { return worker->owned_archive == archive_id; });
+void Node::SetArchiveClaim(const ArchiveClaim& claim) {
+  implementation_->context.archive_claim = claim;
+}
+
+ArchiveClaim Node::CombinePeerClaims(Digest archive_id) const {
+  ArchiveClaim combined;
+  for (const WorkerInfo* worker : implementation_->membership.ListReachable()) {
+    if (worker->name == implementation_->context.GetName()) continue;
+    const ArchiveClaim claim = worker->GetDirectoryReport().archive_claim;
+    combined.is_copy |= claim.is_copy;
+    if (claim.owned_archive != archive_id) continue;
+    combined.owned_archive = archive_id;
+    combined.is_confirmed |= claim.is_confirmed;
+  }
+  for (const WorkerInfo* worker : implementation_->membership.ListUnreachable()) {
+    combined.is_copy |= worker->GetDirectoryReport().archive_claim.is_copy;
+  }
+  return combined;
 }
 
 Step Node::GetCommittedStep() const { return implementation_->ledger.GetCommittedStep(); }

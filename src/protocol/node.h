@@ -18,6 +18,7 @@
 
 namespace farpipe {
 
+struct ArchiveClaim;
 struct MemorySizes;
 class Dataset;
 struct RetentionRule;
@@ -47,6 +48,8 @@ struct NodeOptions {
   bool was_referred = false;  // Its first session is with another joiner, as they are crowded.
   // Differs between a state directory and its copies, which must not dial the stored addresses.
   Digest directory_id;
+  // Whether the store will report a RosterLoss. Peers store a name before that store is open.
+  bool has_lost_roster = false;
   uint64_t incarnation = 0;  // Random; distinguishes this process from earlier ones of its name.
   std::shared_ptr<const RunDefinition> definition;
   RunHistory history;  // Empty unless the run is a fork.
@@ -136,10 +139,13 @@ class Node {
   void AddPins(const PinSet& pins);
   // See RetentionPolicy::peer_rules.
   const std::set<RetentionRule>& GetPeerRules() const;
-  // Tells the other workers that this one's directory may add forks to the archive whose
-  // location has the digest `archive_id`.
-  void MarkArchiveOwner(Digest archive_id);
-  bool ReachesArchiveOwner(Digest archive_id) const;
+  // The snapshots, origins and pins of the current lineage that the cluster should have by now.
+  std::set<Step> ListRetainedSteps() const;
+  // Publishes the claim of this worker's directory.
+  void SetArchiveClaim(const ArchiveClaim& claim);
+  // Combines the claims of the other workers to the archive whose location has the digest
+  // `archive_id`. A copy counts with any archive, and also if it is no longer reachable.
+  ArchiveClaim CombinePeerClaims(Digest archive_id) const;
   // Raises NodeOptions::max_stage_count, after disk space has been freed.
   void RaiseMaxStageCount(int count);
   // For a node that started without NodeOptions::dataset. `error` says why `dataset` is null.

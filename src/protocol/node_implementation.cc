@@ -42,7 +42,8 @@ void Node::Implementation::OpenStore() {
                   on_pins_loaded = pins.LoadPins(store)] {
             on_pins_loaded();
             on_planned();
-            may_have_computed |= !contents.metadata.empty() || !contents.recent_commits.empty();
+            may_have_computed |= !contents.metadata.empty() || contents.is_metadata_lost;
+            is_restored = !may_have_computed && !contents.recent_commits.empty();
             OnStoreOpened(contents);
             if (is_finished) finish.OnFinishedMarkerFound();
           };
@@ -107,6 +108,7 @@ void Node::Implementation::DispatchPacket(Packet packet, const SharedBytes& payl
         } else {
           invalidations.Merge(gossip.invalidations);
         }
+        has_received_gossip = true;
         invalidations.MergeSuspicions(gossip.suspicions);
         sites.AddSites(gossip.absent_sites);
         finish.OnGossip(source, gossip);
@@ -327,9 +329,12 @@ bool Node::Implementation::IsDeleting() const {
 }
 
 Time Node::Implementation::RunRound() {
-  may_have_computed |= std::ranges::any_of(replicas.replicas(), [](const auto& entry) {
-    return entry.second.highest_held_step().has_value();
-  });
+  // A restored worker holds a state from its start, but the first gossip predates its results.
+  if (!is_restored || has_received_gossip) {
+    may_have_computed |= std::ranges::any_of(replicas.replicas(), [](const auto& entry) {
+      return entry.second.highest_held_step().has_value();
+    });
+  }
   // A leader can assemble a wrong record, and exclude itself, before it holds a state.
   may_have_computed |= invalidations.ListExcluded().contains(context.GetName());
   MergeOwnExclusions();

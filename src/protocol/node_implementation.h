@@ -87,6 +87,8 @@ struct Node::Implementation {
   std::vector<Packet> deferred_subscriptions;  // See MustSaveMembers.
   bool is_opening_store = false;
   bool may_have_computed = false;  // It has held a state, or its directory was used before.
+  bool is_restored = false;        // Its directory has commits, but no worker has used it before.
+  bool has_received_gossip = false;
   std::set<Invalidation> deferred_invalidations;  // See MergeOwnExclusions.
   bool needs_reconcile = true;
   std::set<Stage> changed_stages;  // Whose leader, if it is this worker, has new input.

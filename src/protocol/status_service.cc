@@ -108,34 +108,37 @@ RelayedPeers ListRelayedPeers(const Overlay& overlay) {
 }  // namespace
 
 void StatusService::OnRosterUpdate(const RosterUpdate& update) {
-  if (context_.retention_history)
-    context_.retention_history->MergeChanges(update.retention_changes);
+  if (context_.retention_history && update.history) {
+    context_.retention_history->MergeChanges(update.history->retention_changes);
+  }
   if (!roster_.MergeUpdate(update)) return;
   for (auto& [peer, received] : roster_requests_) received.is_answered = false;
 }
 
 void StatusService::ExchangeRosters() {
   if (!disk_.IsReady()) return;
-  const bool has_commit = ledger_.GetAgreedStep() > Step(0);
+  RosterLossTracker& losses = roster_.losses();
+  losses.TrackRecords();
+  const bool has_new_losses =
+      std::exchange(sent_loss_version_, losses.version()) != losses.version();
   const bool has_new_changes =
       context_.retention_history && context_.retention_history->changes != sent_changes_;
   if (has_new_changes) sent_changes_ = context_.retention_history->changes;
   for (auto& [peer, received] : roster_requests_) {
-    received.is_answered &= !has_new_changes;
-    if (!std::exchange(received.is_merged, true) &&
-        roster_.MergeLossAge(received.request, has_commit)) {
-      asked_peers_.clear();
-    }
+    received.is_answered &= !has_new_changes && !has_new_losses;
   }
   for (const WorkerName& peer : overlay_.ListFloodPeers()) {
     if (overlay_.membership().FindReachable(peer) != nullptr && asked_peers_.insert(peer).second) {
-      overlay_.Send(peer, roster_.CreateRequest(has_commit));
+      overlay_.Send(peer, roster_.CreateRequest());
     }
   }
   for (auto& [peer, received] : roster_requests_) {
     if (std::exchange(received.is_answered, true)) continue;
     RosterUpdate update = roster_.AnswerRequest(received.request);
-    update.retention_changes = sent_changes_;
+    if (!sent_changes_.empty()) {
+      if (!update.history) update.history.emplace();
+      update.history->retention_changes = sent_changes_;
+    }
     if (update != RosterUpdate()) overlay_.Send(peer, std::move(update));
   }
 }
@@ -143,6 +146,7 @@ void StatusService::ExchangeRosters() {
 void StatusService::ExchangeStatus() {
   roster_.TrackSharedAddresses();
   roster_.TrackStaleRecords();
+  roster_.TrackDrains();
   ExchangeRosters();
   if (context_.now >= next_tracking_time_) {
     next_tracking_time_ = context_.now + kTrackingInterval;

@@ -46,7 +46,6 @@ class StatusService {
   struct ReceivedRequest {
     RosterRequest request;
     bool is_answered = false;
-    bool is_merged = false;
   };
 
   void ExchangeRosters();
@@ -69,6 +68,7 @@ class StatusService {
   std::set<WorkerName> asked_peers_;  // For their rosters, in the current sessions.
   std::map<WorkerName, ReceivedRequest> roster_requests_;
   std::set<RetentionChange> sent_changes_;
+  uint64_t sent_loss_version_ = 0;
   Time next_tracking_time_ = Time::min();
   std::map<WorkerName, Time> close_times_;
   Time poll_until_ = Time::min();

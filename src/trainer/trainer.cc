@@ -508,8 +508,8 @@ void RunTraining(const Config& config, const std::filesystem::path& output_direc
   try {
     Trainer(config, inputs, output_directory, thread_count).RunToFinalStep();
   } catch (const NonFiniteError& error) {
-    throw Error("{}",
-                AddRecoveryAdvice(error.what(), config, output_directory, /*has_all_stages=*/true));
+    throw Error("{}", AddRecoveryAdvice(error.what(), config, output_directory,
+                                        /*cluster_steps=*/std::nullopt));
   }
 }
 

@@ -2,6 +2,7 @@
 
 #include "archive/directory_owner.h"
 #include "archive/run_record_writer.h"
+#include "protocol/messages/membership.h"
 #include "store/state_directories.h"
 #include "trainer/archived_run.h"
 #include "worker/background_job.h"
@@ -32,7 +33,19 @@ RunHistory AdoptLaterForks(const WorkerOptions& options, const RunHistory& runs)
   return history;
 }
 
+ArchiveRole ReadInitialRole(const WorkerOptions& options) try {
+  return ReadArchiveRole(options.state_directory, options.config.runtime.archive);
+} catch (const Error&) {
+  return ArchiveRole::kNone;  // The node reports a failed disk.
+}
+
 }  // namespace
+
+// Peers must learn that this is a copy before they get its pins.
+ArchiveSupervisor::ArchiveSupervisor(WorkerServices services)
+    : services_(services),
+      archive_id_(ComputeDigest(Serialize(services.options.config.runtime.archive))),
+      role_(ReadInitialRole(services.options)) {}
 
 void ArchiveSupervisor::StartUploads(const RunHistory& runs, bool is_paused) {
   const WorkerOptions& worker = services_.options;
@@ -42,6 +55,7 @@ void ArchiveSupervisor::StartUploads(const RunHistory& runs, bool is_paused) {
       CreateArchiverOptions(worker.config, runs, worker.state_directory, worker.name);
   options.thread_count = worker.thread_count;
   options.is_paused = is_paused;
+  options.has_peers = true;
   // Under `launch`, the output directory has the metrics of all stages.
   if (worker.IsLaunched() && worker.name == worker.config.cluster.workers.at(0).name) {
     options.metrics_directory =
@@ -56,29 +70,50 @@ void ArchiveSupervisor::StartUploads(const RunHistory& runs, bool is_paused) {
 }
 
 Task<> ArchiveSupervisor::WatchNode(NodeRunner& runner) {
+  SpawnTask(services_.io_context.get_executor(), ShareOwnership(runner));
   if (!archiver_) co_return;
   download_thread_.emplace("download");
   SpawnTask(services_.io_context.get_executor(), FollowArchivedForks());
   SpawnTask(services_.io_context.get_executor(), ShortenReplays(runner));
-  SpawnTask(services_.io_context.get_executor(), ShareOwnership(runner));
   for (; !services_.exit.HasBegun(); co_await SleepFor(kWatchInterval)) {
     archiver_->SetPeerRules(runner.node().GetPeerRules());
+    archiver_->SetPeerRoles(GetPeerRoles(runner.node()));
     if (archiver_->OnCommit(runner.node().GetCommittedStep())) {
       LimitUploadRate(runner.GetNodeForInput().GetStatus(/*polls_leaders=*/false));
     }
   }
 }
 
-// During an outage of the archive, a new worker cannot learn from it that its run is the original.
+PeerRoles ArchiveSupervisor::GetPeerRoles(const Node& node) const {
+  const ArchiveClaim claim = node.CombinePeerClaims(archive_id_);
+  return {claim.is_copy, claim.owned_archive.has_value(), claim.is_confirmed};
+}
+
+// The archive cannot tell a new worker whether its cluster is the original: a copy has the same
+// run, and during an outage there is no answer. A copy without an archive may get one later.
 Task<> ArchiveSupervisor::ShareOwnership(NodeRunner& runner) {
-  const Digest archive_id = ComputeDigest(Serialize(services_.options.config.runtime.archive));
-  for (; !services_.exit.HasBegun(); co_await SleepFor(kWatchInterval)) {
-    const std::function<bool()> inherit_ownership =
-        std::bind_front(InheritArchiveOwnership, services_.options.state_directory,
-                        runner.node().ReachesArchiveOwner(archive_id));
-    if (!co_await RunInBackground(services_.background_thread, inherit_ownership)) continue;
-    if (!services_.exit.HasBegun()) runner.GetNodeForInput().MarkArchiveOwner(archive_id);
-    co_return;
+  ArchiveClaim published_claim;
+  while (!services_.exit.HasBegun()) {
+    ArchiveClaim claim{.is_copy = IsCopy(role_)};
+    if (archiver_ && IsOwner(role_)) {
+      claim = {archive_id_, /*is_confirmed=*/role_ == ArchiveRole::kConfirmedOwner};
+    }
+    if (std::exchange(published_claim, claim) != claim) {
+      runner.GetNodeForInput().SetArchiveClaim(claim);
+    }
+    if (role_ == ArchiveRole::kConfirmedOwner) co_return;
+    co_await SleepFor(kWatchInterval);
+    if (services_.exit.HasBegun()) co_return;
+    const PeerRoles peers = GetPeerRoles(runner.node());
+    if (!archiver_ && !peers.has_copy && !IsCopy(role_)) continue;
+    const std::function<ArchiveRole()> inherit_role =
+        std::bind_front(InheritArchiveRole, services_.options.state_directory,
+                        services_.options.config.runtime.archive, peers);
+    try {
+      role_ = co_await RunInBackground(services_.background_thread, inherit_role);
+    } catch (const Error&) {
+      // The node reports a failed disk.
+    }
   }
 }
 

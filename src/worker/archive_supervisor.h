@@ -8,10 +8,11 @@
 namespace farpipe {
 
 // Connects a running node to checkpoint.archive: tells the Archiver of commits, and shortens a
-// replay with the archive's states. Does nothing without that setting.
+// replay with the archive's states. Without that setting, it only tracks the ArchiveRole.
 class ArchiveSupervisor {
  public:
-  explicit ArchiveSupervisor(WorkerServices services) : services_(services) {}
+  // Reads the state directory.
+  explicit ArchiveSupervisor(WorkerServices services);
 
   // Call once, before the node exists. `runs` is its history, or its one run.
   void StartUploads(const RunHistory& runs, bool is_paused);
@@ -26,12 +27,15 @@ class ArchiveSupervisor {
   void UpdateOutcome(NodeOutcome& outcome) const;
 
  private:
+  PeerRoles GetPeerRoles(const Node& node) const;
   void LimitUploadRate(const RunStatus& status);
   Task<> FollowArchivedForks();
   Task<> ShareOwnership(NodeRunner& runner);
   Task<> ShortenReplays(NodeRunner& runner);
 
   const WorkerServices services_;
+  const Digest archive_id_;  // Of the location.
+  ArchiveRole role_;
   RunHistory runs_;
   std::optional<Archiver> archiver_;
   std::optional<JobThread> download_thread_;

@@ -19,7 +19,8 @@ Step ReadLastRetainedStep(const std::filesystem::path& state_directory) try {
 }  // namespace
 
 std::string AddWorkerRecoveryAdvice(const std::string& failure, const WorkerOptions& options,
-                                    const RunStatus& status, Step peer_step) {
+                                    const RunStatus& status, Step peer_step,
+                                    const std::set<Step>& cluster_steps) {
   const Step run_step =
       std::max(peer_step, status.last_commit ? status.last_commit->step : Step(0));
   const Step own_step = ReadLastRetainedStep(options.state_directory);
@@ -27,8 +28,8 @@ std::string AddWorkerRecoveryAdvice(const std::string& failure, const WorkerOpti
       status.phase != kStartingPhase &&
       (own_step > Step(0) ? run_step - own_step <= kMaxTransientStepCount : run_step == Step(0));
   if (is_current) {
-    return AddRecoveryAdvice(failure, options.config, options.state_directory,
-                             /*has_all_stages=*/false, GetForkTarget(options));
+    return AddRecoveryAdvice(failure, options.config, options.state_directory, cluster_steps,
+                             GetForkTarget(options));
   }
   return fmt::format(
       "{}\nThe run diverged{}. This worker has not caught up, so the others hold its history: keep "

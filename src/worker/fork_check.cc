@@ -48,10 +48,10 @@ ForkCheck CheckFork(WorkerOptions options, const ForkCheckQuery& query) {
   const bool had_space = CatchError([&] { DiskCheck(options).CheckCapacity(); }).empty();
   check.error = CatchError([&] {
     ValidateHistory(history);
-    // A worker that has joined this one since the copy would upload the fork.
+    // No worker of a copy could archive the fork.
     if (const std::string& archive = options.config.runtime.archive;
-        !archive.empty() && IsCopiedDirectory(options.state_directory)) {
-      CheckDirectoriesOwnArchive({options.state_directory}, archive);
+        !archive.empty() && IsCopy(ReadArchiveRole(options.state_directory, archive))) {
+      CheckDirectoriesOwnArchive({options.state_directory}, archive, GetCurrentRunIndex(history));
     }
     options.config = FollowHistory(options.config, history);
     // `launch` gives its workers every setting, so this one is not the user's choice.

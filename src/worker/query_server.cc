@@ -231,15 +231,23 @@ void QueryServer::HandleQuery(const ForkQuery& query, const QueryResponder& resp
     if (!HasSameRuns(callbacks_.get_history(), query.history)) {
       leases_.CheckForkLease(query.lease_id, std::chrono::steady_clock::now());
     }
-    callbacks_.start_fork(query.history);
+    callbacks_.start_fork(query.history,
+                          [this, lists = query.file_lists, respond](const std::string& error) {
+                            if (!error.empty()) return respond({error, {}});
+                            ConfirmFork(lists, respond);
+                          });
   } catch (const Error& error) {
-    return respond({error.what(), {}});
+    respond({error.what(), {}});
   }
+}
+
+void QueryServer::ConfirmFork(const std::vector<TokenFileList>& lists,
+                              const QueryResponder& respond) {
   const QueryReply reply{.completion_token = final_reply_token_};
-  if (query.file_lists.empty()) return respond(reply);
+  if (lists.empty()) return respond(reply);
   // A list without its fork would count as data of the run, so it is written second. The token
   // delays the restart.
-  const auto write_lists = [this, lists = query.file_lists] {
+  const auto write_lists = [this, lists] {
     for (const TokenFileList& list : lists) WriteTokenFileList(reader_.GetDirectory(), list);
     return SharedBytes();
   };

@@ -25,9 +25,10 @@ class QueryServer {
     std::function<void()> request_stop;
     // Runs a job on another thread, after the node's pending disk jobs.
     std::function<void(std::function<void()>)> submit_disk_job;
-    std::function<void(const RunHistory&)> start_fork;  // Throws Error.
-    std::function<WorkerOptions()> get_fork_options;    // For CheckFork and AnswerForkDataQuery.
-    std::function<RunHistory()> get_history;            // Empty unless the run is a fork.
+    // See RunJoiner::StartFork.
+    std::function<void(const RunHistory&, std::function<void(const std::string&)>)> start_fork;
+    std::function<WorkerOptions()> get_fork_options;  // For CheckFork and AnswerForkDataQuery.
+    std::function<RunHistory()> get_history;          // Empty unless the run is a fork.
     WorkerName name;
     QueryRelay::Sender send_relayed_query;
     // Whether the worker has just started, and may know only a part of its run.
@@ -78,6 +79,8 @@ class QueryServer {
   void HandleQuery(RosterQuery query, const QueryResponder& respond);
   void HandleQuery(ForkInventoryQuery query, const QueryResponder& respond);
   void HandleQuery(const ForkQuery& query, const QueryResponder& respond);
+  // Replies to a ForkQuery whose fork is recorded. `lists` are its token files.
+  void ConfirmFork(const std::vector<TokenFileList>& lists, const QueryResponder& respond);
   void HandleQuery(const ForkCheckQuery& query, const QueryResponder& respond);
   void HandleQuery(const ForkDataQuery& query, const QueryResponder& respond);
   void HandleQuery(const LeaseQuery& query, const QueryResponder& respond);

@@ -3,6 +3,7 @@
 #include <future>
 #include <thread>
 
+#include "store/run_directory.h"
 #include "worker/background_job.h"
 #include "worker/startup_run.h"
 #include "worker/state_directory.h"
@@ -20,16 +21,16 @@ constexpr std::chrono::seconds kBlockedSearchReportDelay{5};
 // After this time, it reports the next commit as overdue.
 constexpr std::chrono::seconds kJoinOverdueTime{10};
 
-// Returns false if RecordAdoptedRun has not ended after `timeout`. The restart of the process then
-// ends it, as a crash would.
-bool RecordAdoptedRunWithTimeout(const std::filesystem::path& directory, const RunIdentity& run,
-                                 std::chrono::milliseconds timeout) {
-  std::packaged_task<void()> task([directory, run] { RecordAdoptedRun(directory, run); });
-  std::future<void> result = task.get_future();
+// The restart of the process ends a job that still runs, as a crash would.
+std::shared_future<void> StartDetachedJob(std::function<void()> job) {
+  std::packaged_task<void()> task(std::move(job));
+  std::shared_future<void> result = task.get_future();
   std::thread(std::move(task)).detach();
-  if (result.wait_for(timeout) != std::future_status::ready) return false;
-  result.get();
-  return true;
+  return result;
+}
+
+bool IsPending(const std::shared_future<void>& job) {
+  return job.valid() && job.wait_for(std::chrono::seconds(0)) != std::future_status::ready;
 }
 
 Task<> OpenListeners(WorkerEndpoint* endpoint) {
@@ -243,6 +244,18 @@ void RunJoiner::OnConnectFailed(const std::string& address, ConnectFailure failu
   ApplySelection();
 }
 
+bool RunJoiner::RecordRunWithTimeout(std::function<void()> record_run) {
+  if (IsPending(record_job_)) return false;
+  const WorkerOptions& options = services_.options;
+  read_job_ =
+      StartDetachedJob([directory = options.state_directory] { ReadRunHistory(directory); });
+  record_job_ = StartDetachedJob(std::move(record_run));
+  record_job_.wait_for(std::chrono::milliseconds(options.config.runtime.disk_timeout_ms));
+  if (IsPending(record_job_)) return false;
+  record_job_.get();
+  return true;
+}
+
 void RunJoiner::AdoptRun(const Hello& hello) {
   const WorkerOptions& options = services_.options;
   const RunIdentity& run = hello.run;
@@ -250,9 +263,13 @@ void RunJoiner::AdoptRun(const Hello& hello) {
   try {
     const bool has_other_runs = !HasSameRuns(run.history, options.config.history);
     if (has_other_runs && (has_joined_ || options.adopted_run.has_hung_disk)) {
-      has_hung_disk = !RecordAdoptedRunWithTimeout(
-          options.state_directory, run,
-          std::chrono::milliseconds(options.config.runtime.disk_timeout_ms));
+      has_hung_disk =
+          !RecordRunWithTimeout(std::bind_front(RecordAdoptedRun, options.state_directory, run));
+      // The next process reads the directory before it answers, so a later hello repeats this.
+      if (has_hung_disk && IsPending(read_job_)) {
+        return services_.console.PrintWarning(
+            "the disk's reads hang, so this worker switches to the fork once they return");
+      }
     } else if (has_other_runs || run.history.empty()) {
       RecordAdoptedRun(options.state_directory, run);
       // The next process compares its arguments with the history before it meets a peer.
@@ -267,22 +284,40 @@ void RunJoiner::AdoptRun(const Hello& hello) {
                               fmt::format("Switching to the run of worker {}.", hello.name));
 }
 
-void RunJoiner::StartFork(const RunHistory& history) {
+void RunJoiner::StartFork(const RunHistory& history, const ForkResponder& respond) {
   ValidateHistory(history);
   if (history.size() < 2) throw Error("the request names no fork");
   const RunIdentity& current = services_.transport.GetRunIdentity();
-  if (HasSameRuns(history, current.history)) return;
+  if (HasSameRuns(history, current.history)) return respond("");
   const RunRecord& fork = history.back();
   const RunIdentity run{fork.definition, current.numerics_fingerprint, fork.data_digest, history};
   if (!selector_.AcceptsFork(current, run)) {
     throw Error("worker {} has another run", services_.options.name);
   }
   const WorkerOptions& options = services_.options;
-  const Time write_time = GetMonotonicTime();
-  RecordRequestedFork(options.state_directory, run);
-  // The client needs this write, but the restart must not wait for further ones.
-  const bool has_hung_disk = GetMonotonicTime() - write_time >
-                             std::chrono::milliseconds(options.config.runtime.disk_timeout_ms);
+  if (IsPending(record_job_)) throw Error("the disk of worker {} is hung", options.name);
+  if (!RecordRunWithTimeout(std::bind_front(RecordRequestedFork, options.state_directory, run))) {
+    return SpawnTask(services_.io_context.get_executor(),
+                     WaitForForkRecord(record_job_, history, respond));
+  }
+  RestartInFork(history, /*has_hung_disk=*/false);
+  respond("");
+}
+
+// The client needs this write, but the restart must not wait for further ones.
+Task<> RunJoiner::WaitForForkRecord(std::shared_future<void> job, RunHistory history,
+                                    ForkResponder respond) {
+  while (IsPending(job)) co_await SleepFor(kEventLoopPollInterval);
+  try {
+    job.get();
+  } catch (const Error& error) {
+    co_return respond(error.what());
+  }
+  RestartInFork(history, /*has_hung_disk=*/true);
+  respond("");
+}
+
+void RunJoiner::RestartInFork(const RunHistory& history, bool has_hung_disk) {
   services_.exit.RestartInRun(
       {.history = history, .has_hung_disk = has_hung_disk, .has_unchecked_arguments = !has_joined_},
       "Switching to a fork.");

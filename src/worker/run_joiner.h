@@ -1,5 +1,7 @@
 #pragma once
 
+#include <future>
+
 #include <functional>
 #include <string>
 
@@ -36,8 +38,11 @@ class RunJoiner {
   void OnLateData();
   void OnCommittedStep(Step step) { selector_.OnCommittedStep(step); }
 
-  // Durably follows the fork that a client requests. Throws Error.
-  void StartFork(const RunHistory& history);
+  // Takes the text of an error, or an empty string.
+  using ForkResponder = std::function<void(const std::string&)>;
+  // Durably follows the fork that a client requests. Either throws Error, or calls `respond`: at
+  // once, or when a hung disk has returned.
+  void StartFork(const RunHistory& history, const ForkResponder& respond);
 
   // Sets the fields of `status` that say how the worker has selected its run, or why it has not.
   void FillStatus(StatusReport& status) const;
@@ -58,7 +63,12 @@ class RunJoiner {
   Task<> OpenPeerFiles(Digest data_digest);
   void DialJoinAddresses();
   void ApplySelection();
+  // Runs `record_run` on another thread, and throws its error. Returns false if it has not ended
+  // after runtime.disk_timeout_ms, and at once if an earlier one has not ended.
+  bool RecordRunWithTimeout(std::function<void()> record_run);
   void AdoptRun(const Hello& hello);
+  Task<> WaitForForkRecord(std::shared_future<void> job, RunHistory history, ForkResponder respond);
+  void RestartInFork(const RunHistory& history, bool has_hung_disk);
 
   const WorkerServices services_;
   WorkerEndpoint& endpoint_;
@@ -73,6 +83,8 @@ class RunJoiner {
   std::string waiting_for_;                 // Empty once the listeners and the data are open.
   std::string wait_reason_;                 // Of the selector's last decision.
   std::optional<Digest> peer_data_digest_;  // Of the last OpenPeerFiles.
+  std::shared_future<void> record_job_;     // The last one of RecordRunWithTimeout.
+  std::shared_future<void> read_job_;  // It starts with that one, and shows whether reads hang too.
   bool is_opening_peer_files_ = false;
   bool has_joined_ = false;
   bool has_unreachable_address_ = false;

@@ -194,6 +194,7 @@ StartupState CreateStartupState(WorkerOptions& options, StartupRun run, bool is_
   if (selector.is_history_damaged) GetPosixFileSystem().LockDirectory(options.state_directory);
   selector.has_stored_run = selector.is_history_damaged ||
                             InspectStateDirectory(options.state_directory, state.transport.run);
+  state.node.has_lost_roster = HasLostRoster(options.state_directory);
   selector.retention = CreateRetentionPolicy(config.runtime, config.definition, config.history);
   selector.retention_error = excess_retention.value_or("");
   // A weak secret starts no run, but an existing run keeps it, also on its new workers.

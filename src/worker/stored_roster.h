@@ -14,6 +14,9 @@ Digest ComputeDirectoryId(const WorkerOptions& options);
 // Returns the roster in `state_directory`, without addresses. Throws Error if it is unreadable.
 std::vector<RosterEntry> ReadStoredRoster(const std::filesystem::path& state_directory);
 
+// Returns NodeOptions::has_lost_roster, or false if the disk has failed.
+bool HasLostRoster(const std::filesystem::path& state_directory);
+
 // Adds the roster in `state_directory` to the report of a worker whose node has not restored it.
 // `directory_id` is NodeOptions::directory_id. Throws Error if it is unreadable, and `report` names
 // no other worker.

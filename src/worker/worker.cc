@@ -71,7 +71,7 @@ class Worker final : private TransportListener {
   bool SendRelayedQuery(const WorkerName& destination, RelayedQuery message);
   void RequestStop();
   void SubmitDiskJob(std::function<void()> job);
-  void StartFork(const RunHistory& history);
+  void StartFork(const RunHistory& history, const RunJoiner::ForkResponder& respond);
 
   // For WorkerExit.
   bool SendFinalReplies(const std::string& error);
@@ -380,11 +380,11 @@ void Worker::SubmitDiskJob(std::function<void()> job) {
   background_thread_.Submit(std::move(job));
 }
 
-void Worker::StartFork(const RunHistory& history) {
+void Worker::StartFork(const RunHistory& history, const RunJoiner::ForkResponder& respond) {
   // A peer may have been faster than the client.
-  if (exit_.next_run() && HasSameRuns(exit_.next_run()->history, history)) return;
+  if (exit_.next_run() && HasSameRuns(exit_.next_run()->history, history)) return respond("");
   if (exit_.HasBegun() || IsStopping()) throw Error("worker {} is exiting", options_.name);
-  joiner_.StartFork(history);
+  joiner_.StartFork(history, respond);
 }
 
 bool Worker::SendFinalReplies(const std::string& error) {
@@ -400,7 +400,8 @@ void Worker::FlushOutput(bool is_restart, std::chrono::milliseconds timeout) {
 
 std::string Worker::AddDivergenceAdvice(const std::string& failure) {
   return AddWorkerRecoveryAdvice(failure, options_, GetStatus(/*polls_leaders=*/false).run,
-                                 peer_step_);
+                                 peer_step_,
+                                 runner_ ? runner_->node().ListRetainedSteps() : std::set<Step>());
 }
 
 bool Worker::RequestDrain() {

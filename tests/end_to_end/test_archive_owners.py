@@ -6,7 +6,6 @@ import pytest
 from archive_helpers import ArchivedCluster, list_archived_steps, list_keys
 from fork_helpers import (ALL_SNAPSHOTS, fork_directory, format_overrides, read_commits, run_fork,
                           train, train_commits)
-from known_bugs import expect_failure
 from launched_run import (ENDLESS_RUN, TIMEOUT_SECONDS, check_success, create_workers, read_tree,
                           run_farpipe, wait_until)
 from released_run_directories import StoredRun
@@ -229,6 +228,79 @@ def test_the_added_workers_of_a_drained_copy_are_not_forked(run, archive):
     cluster.wait_for_step("b", len(cluster.read_commits("a")) + 10)
     result = cluster.query("fork", "b", "--dry-run", "--force", "--fork-at", 5,
                            *format_overrides(LOWER_RATE))
-    assert result.returncode == 0 or "is a copy" in result.stderr, result
-    with expect_failure("R524"):
-        assert "is a copy" in result.stderr, result
+    assert result.returncode == 1 and "is a copy" in result.stderr, result
+
+
+def test_a_restored_worker_that_joins_a_copy_deletes_nothing_until_it_is_told_to(run, archive):
+    """R524."""
+    cluster = start_archived_worker(run, archive)
+    cluster.stop_workers("a")
+    run.output_directory = shutil.copytree(run.output_directory, run.directory / "copy")
+    cluster.start("b", 0, join="b")
+    cluster.wait_for_log("b", "Restored step")
+    cluster.start("a", 0)
+    cluster.wait_for_status("b", lambda status: "deletes nothing" in status["archive"]["error"],
+                            "b knows of the copy")
+    (cluster.get_directory("a") / "archive_owner").write_text("")
+    for name in "ab":
+        cluster.wait_for_status(name, lambda status: not status["archive"]["error"],
+                                f"{name} owns the archive")
+
+
+def test_a_moved_directory_does_not_make_the_new_workers_of_the_original_copies(run, archive):
+    cluster = start_archived_worker(run, archive)
+    cluster.stop_workers("a")
+    cluster.start_workers(dict.fromkeys("ab", 0))
+    owner_paths = {name: cluster.get_directory(name) / "archive_owner" for name in "abc"}
+
+    def wait_for_ownership(name):
+        wait_until(lambda: owner_paths[name].exists()
+                   and owner_paths[name].read_text().split()[4:5] == ["1"],
+                   f"{name} is a confirmed owner")
+
+    wait_for_ownership("b")
+    cluster.kill("a")
+    owner_paths["a"].write_text("1\n/another/disk\n")
+    cluster.start("a", 0)
+    cluster.start("c", 0, join="a")
+    wait_for_ownership("c")
+    wait_for_ownership("b")
+
+
+def test_an_unused_copy_in_the_output_directory_does_not_make_the_original_a_copy(run, archive):
+    assert run.launch() == 0
+    shutil.copytree(run.get_worker_directory("s1a"), run.get_worker_directory("unused"))
+    fork_directory(run.output_directory, 10, LOWER_RATE)
+    assert run.launch() == 0
+    assert (1, 30) in list_archived_steps(list_keys(archive))
+
+
+@pytest.mark.parametrize("has_owner_file, forks_first",
+                         [(True, True), (True, False), (False, True)])
+def test_a_copy_with_its_own_archive_adds_no_fork_to_that_of_the_original(
+        run, archive, has_owner_file, forks_first):
+    """R551."""
+    check_success(train(run))
+    tree = read_tree(archive)
+    copy = shutil.copytree(run.directory / "train", run.directory / "copy")
+    if not has_owner_file:
+        (copy / "state" / "archive_owner").unlink()
+    own_archive = run.directory / "own_archive"
+    if forks_first:
+        fork_directory(copy, 10, LOWER_RATE)
+    check_success(train(run, "copy", settings={"checkpoint.archive": str(own_archive)}))
+    assert (int(forks_first), 30) in list_archived_steps(list_keys(own_archive))
+    if not forks_first:
+        check_success(train(run, "copy"))
+        fork_directory(copy, 10, LOWER_RATE)
+    assert "a copy" in check_success(train(run, "copy")).stderr
+    assert read_tree(archive) == tree
+
+
+def test_a_fork_follows_an_archive_that_has_moved(run, archive):
+    check_success(train(run))
+    moved_archive = archive.rename(run.directory / "moved_archive")
+    archive.write_text("")  # The former location fails.
+    fork_directory(run.directory / "train", 10, LOWER_RATE)
+    check_success(train(run, settings={"checkpoint.archive": str(moved_archive)}))
+    assert (1, 30) in list_archived_steps(list_keys(moved_archive))

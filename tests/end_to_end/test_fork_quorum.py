@@ -4,7 +4,6 @@ import shutil
 
 import pytest
 from fork_helpers import ALL_SNAPSHOTS, format_overrides, read_runs, run_fork
-from known_bugs import expect_failure
 from launched_run import ENDLESS_RUN, wait_until
 from worker_cluster import FixedAddressGroup
 
@@ -202,7 +201,59 @@ def test_new_worker_with_its_own_commits_does_not_replace_a_lost_roster(run):
     group.start("a", 0, join="d")
     wait_for_training(group, "ad")
     group.wait_for_step("d", len(group.read_commits("a")) + 10)
-    result = group.query("fork", "a", "--dry-run", *format_overrides(LONGER_RUN))
-    assert result.returncode == 0 or "add --force and --fork-at" in result.stderr, result
-    with expect_failure("F528"):
-        assert "add --force and --fork-at" in result.stderr, result
+    assert_refusal(group, "a", "add --force and --fork-at")
+
+    # Each has now stored the other one, and d has a's stale commits.
+    group.stop_workers("a")
+    shutil.rmtree(group.get_directory("a"))
+    group.start_workers(dict.fromkeys("da", 0), join="d")
+    wait_for_training(group, "ad")
+    assert_refusal(group, "a", "add --force and --fork-at")
+
+
+def test_worker_that_loses_its_roster_in_a_running_cluster_prevents_no_fork(run):
+    group = start_group(run)
+    group.kill("a")
+    for file_name in ["metadata", "audit_findings"]:
+        (group.get_directory("a") / file_name).unlink()
+    group.start_workers(dict.fromkeys("ad", 0), join="b")
+    wait_for_training(group, "abcd")
+    group.fork("d", LONGER_RUN)
+
+
+def test_halves_that_have_drained_together_do_not_both_fork(run):
+    """F530."""
+    group = FixedAddressGroup(run, {**ENDLESS_RUN, **ALL_SNAPSHOTS, "model.layers_per_stage": [1],
+                                    "checkpoint.snapshot_every": SNAPSHOT_EVERY}, names="ab")
+    group.start_workers(dict.fromkeys("ab", 0))
+    wait_for_training(group, "ab")
+    for name in "ab":
+        group.wait_for_step(name, max(len(group.read_commits(other)) for other in "ab") + 10)
+    for name in "ab":
+        group.processes[name].terminate()
+    group.wait_for_exit()
+    results = []
+    for name, replacement in ["ac", "bd"]:
+        group.start_workers(dict.fromkeys([name, replacement], 0), join=name)
+        wait_for_training(group, [name, replacement])
+        group.wait_for_step(replacement, len(group.read_commits(name)) + 10)
+        results.append(group.query("fork", name, "--dry-run", *format_overrides(LONGER_RUN),
+                                   "--fork-at", wait_for_snapshot(group, name)))
+        group.kill(name, replacement)
+    assert any("only 1 of the 2 known ones" in result.stderr for result in results), results
+
+
+def test_workers_of_another_cluster_do_not_complete_a_majority(run):
+    """F550. d and e have stored rosters, which lack b and c."""
+    group = start_group(run)
+    step = wait_for_snapshot(group, "a")
+    group.stop_workers("a")
+    group.start_workers(dict.fromkeys("de", 0), join="de")
+    wait_for_training(group, "de")
+    for name in "de":
+        group.wait_for_step(name, max(len(group.read_commits(other)) for other in "de") + 10)
+    group.stop_workers("d")
+    group.start_workers(dict.fromkeys("ade", 0), join="ade")
+    wait_for_training(group, "ade")
+    assert_refusal(group, "a", "only 1 of the 3 known ones (without the new workers)",
+                   "--fork-at", step)

@@ -1,10 +1,9 @@
-"""Expected failures for open bugs of commands on directories. journal/bugs.md lists the bugs."""
+"""Commands on directories of another user, and on incomplete copies (A414)."""
 
 import os
 
 import pytest
 from fork_helpers import fork_directory, train
-from known_bugs import expect_failure
 from launched_run import check_success, run_farpipe
 
 OWNER_ID = 65534
@@ -18,8 +17,7 @@ def test_files_of_a_fork_by_root_belong_to_the_owner_of_the_directory(run):
     for path in [directory, *directory.rglob("*")]:
         os.lchown(path, OWNER_ID, OWNER_ID)
     fork_directory(directory, settings={"training.steps": 4})
-    with expect_failure("A414"):
-        assert {path.lstat().st_uid for path in directory.rglob("*")} == {OWNER_ID}
+    assert {path.lstat().st_uid for path in directory.rglob("*")} == {OWNER_ID}
 
 
 def test_pin_accepts_a_copy_without_empty_directories(run):
@@ -29,5 +27,4 @@ def test_pin_accepts_a_copy_without_empty_directories(run):
         if path.is_dir() and not path.is_symlink() and not any(path.iterdir()):
             path.rmdir()
     result = run_farpipe("pin", run.directory / "train", "--step", 2)
-    with expect_failure("A414"):
-        assert result.returncode == 0, result.stderr
+    assert result.returncode == 0, result.stderr

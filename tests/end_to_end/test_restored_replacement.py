@@ -4,7 +4,6 @@ import shutil
 import signal
 
 from archive_helpers import list_archived_steps, list_keys
-from known_bugs import expect_failure
 from launched_run import wait_until
 from test_drain import STAGES, start_group
 from test_hardware_faults import preload_hardware_fault
@@ -38,5 +37,4 @@ def test_a_restored_replacement_may_have_the_name_of_an_excluded_worker(run):
     wait_until(lambda: replacement.poll() is not None
                or len(group.read_commits("s1b")) > step_count + 1000,
                "s1b exits or follows the run")
-    with expect_failure("A307"):
-        assert replacement.poll() is None, log_path.read_text()
+    assert replacement.poll() is None, log_path.read_text()

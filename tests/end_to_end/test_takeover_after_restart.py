@@ -1,5 +1,6 @@
 """Workers take over a stage that they have not seen since their restart."""
 
+from known_bugs import expect_failure
 from launched_run import ENDLESS_RUN, check_success, wait_until
 from test_site_loss import check_commits, wait_for_commits
 from worker_cluster import FixedAddressGroup
@@ -7,7 +8,7 @@ from worker_cluster import FixedAddressGroup
 SHORT_DELAYS = {"runtime.rebalance_delay_ms": 1000, "runtime.replay_delay_ms": 1000}
 
 
-def restart_east_alone(run, east, west):
+def restart_east_alone(run, east, west, empty_names="", keeps_timing=True):
     """`east` has the names of the workers of stage 0, and `west` those of stage 1."""
     group = FixedAddressGroup(run, {**ENDLESS_RUN, "training.steps": 100000000}, names=east + west)
     group.start_workers(dict.fromkeys(east, 0), "--set=runtime.rebalance_delay_ms=0",
@@ -20,8 +21,10 @@ def restart_east_alone(run, east, west):
         wait_for_commits(group, name, 10)
         wait_until((group.get_directory(name) / "commit_timing").exists, f"{name} has its timing")
     group.kill(*group.names)
+    for name in "" if keeps_timing else east:
+        (group.get_directory(name) / "commit_timing").unlink()
     group.edit_config(SHORT_DELAYS)
-    group.start_workers(dict.fromkeys(east, 0), site="east")
+    group.start_workers(dict.fromkeys(empty_names + east, 0), site="east")
     return group
 
 
@@ -29,6 +32,23 @@ def test_a_restarted_minority_takes_over_far_from_the_end(run):
     group = restart_east_alone(run, "ab", "cde")
     wait_for_commits(group, "a", 10)
     check_commits(group, "a")
+
+
+def test_a_restarted_minority_takes_over_with_an_empty_worker_as_its_coordinator(run):
+    group = restart_east_alone(run, "a", "bcd", empty_names="z")
+    wait_for_commits(group, "a", 10)
+    check_commits(group, "a")
+
+
+def test_a_restarted_minority_takes_over_although_the_run_may_have_ended(run):
+    """Without its timing, a worker knows as little about the end as after a long outage."""
+    group = restart_east_alone(run, "ab", "cde", keeps_timing=False)
+    step = max(len(group.read_commits(name)) for name in "abcde") + 10
+    wait_until(lambda: len(group.read_commits("a")) >= step
+               or "cannot tell the end of the run from an outage" in group.read_log("a"),
+               "a takes over, or says why not")
+    with expect_failure("A503"):
+        assert len(group.read_commits("a")) >= step
 
 
 def test_the_restarted_survivor_of_two_takes_over_once_the_other_is_forgotten(run):

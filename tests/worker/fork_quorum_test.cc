@@ -145,12 +145,42 @@ TEST_F(ForkQuorumTest, RestartedReplacementsCountOnlyAgainstWorkersThatTheyHaveM
 }
 
 TEST_F(ForkQuorumTest, LostRosterNeedsBothOptionsUntilAnIntactOneAnswers) {
-  quorum_.AddReport("a", {.is_lost = true, .has_commit = true});
+  quorum_.AddReport("a", {.is_lost = true});
   EXPECT_EQ(FindRequiredOptions(), kBothOptions);
   quorum_.AddReport("d", {});
   EXPECT_EQ(FindRequiredOptions(), kBothOptions);
-  quorum_.AddReport("b", {.has_commit = true});
+  quorum_.AddReport("e", {.has_stored_roster = true, .covered_names = {"d"}});  // F528.
+  EXPECT_EQ(FindRequiredOptions(), kBothOptions);
+  quorum_.AddReport("b", {.covered_names = {"a"}});
   EXPECT_EQ(FindRequiredOptions(), kNoOption);
+}
+
+TEST_F(ForkQuorumTest, LostRosterCountsAfterItsWorkerWasErased) {
+  for (const char* name : {"a", "d"}) quorum_.AddReport(name, {.lost_names = {"a"}});
+  EXPECT_EQ(FindRequiredOptions(), kBothOptions);
+}
+
+// F550: d and e have had a cluster of their own, and b and c are 2 of the 3 workers that they know.
+TEST_F(ForkQuorumTest, StoredRosterWithoutTheAbsentWorkersDoesNotCountAgainstThem) {
+  AddReports("a", State::kTraining, "ade", "bc");
+  AddReports("de", State::kTraining, "ade");
+  EXPECT_EQ(FindRequiredOptions(), kBothOptions);
+}
+
+// F530.
+TEST_F(ForkQuorumTest, OnlyTheLowestNameBreaksTheTieAfterConcurrentDrains) {
+  for (const auto& [name, absent_name] : {std::pair("a", "b"), std::pair("b", "a")}) {
+    quorum_ = {};
+    const KnownWorker drained{.name = absent_name, .has_left = true, .has_left_concurrently = true};
+    quorum_.AddReport(name, {.workers = {drained},
+                             .has_stored_roster = true,
+                             .is_running = true,
+                             .is_advancing = true});
+    quorum_.AddReport("replacement", {.is_running = true});
+    EXPECT_EQ(FindRequiredOptions(), drained.name == "b" ? kStepOption : kBothOptions);
+    quorum_.AddKnownWorker({.name = absent_name, .has_left = true});
+    EXPECT_EQ(FindRequiredOptions(), kStepOption);
+  }
 }
 
 TEST_F(ForkQuorumTest, WorkerThatStopsAnsweringNoLongerCounts) {

@@ -31,6 +31,12 @@ std::vector<RetentionReport> CreateRetentionReports(const Context& context) {
   return {std::move(report)};
 }
 
+std::optional<DirectoryReport> CreateDirectoryReport(const Context& context) {
+  const DirectoryReport report{context.archive_claim, context.has_lost_roster,
+                               context.options.may_have_missed_end};
+  return report == DirectoryReport() ? std::nullopt : std::optional(report);
+}
+
 }  // namespace
 
 LinkState::LinkState(Context& context, Membership& membership, Router& router)
@@ -50,6 +56,7 @@ LinkState::LinkState(Context& context, Membership& membership, Router& router)
                       context.options.dataset ? context.options.dataset->train_token_count() : 0,
                   .is_paused = context.options.is_paused} {
   own_record_.machine_id = context.GetMachineId();
+  own_record_.directory_report = CreateDirectoryReport(context);
   own_record_.retention_reports = CreateRetentionReports(context);
   PublishOwnRecord();
   membership_.Recompute(excluded_, context.now);
@@ -161,7 +168,7 @@ void LinkState::SetOwnCondition(bool ready, const std::string& disk_error) {
       own_record_.is_crash_looping == context_.IsCrashLooping() &&
       own_record_.is_lagging == context_.is_lagging &&
       own_record_.is_reserve == context_.is_reserve &&
-      own_record_.owned_archive == context_.owned_archive &&
+      own_record_.directory_report == CreateDirectoryReport(context_) &&
       own_record_.retention_reports == retention_reports &&
       own_record_.is_draining == context_.is_draining &&
       own_record_.evidence_version == context_.evidence_version &&
@@ -185,7 +192,7 @@ void LinkState::SetOwnCondition(bool ready, const std::string& disk_error) {
   own_record_.is_crash_looping = context_.IsCrashLooping();
   own_record_.is_lagging = context_.is_lagging;
   own_record_.is_reserve = context_.is_reserve;
-  own_record_.owned_archive = context_.owned_archive;
+  own_record_.directory_report = CreateDirectoryReport(context_);
   own_record_.retention_reports = retention_reports;
   own_record_.is_draining = context_.is_draining;
   own_record_.evidence_version = context_.evidence_version;

@@ -84,6 +84,11 @@ class Validator {
             "an absence is out of range");
   }
 
+  void Check(const RosterLoss& loss) const {
+    Require(loss.age_ms >= 0 && milliseconds(loss.age_ms) < std::chrono::years(100),
+            "the age of a roster's loss is out of range");
+  }
+
   void Check(const ObjectKey& key) const {
     Require(key.kind <= ObjectKind::kState, "an object kind is unknown");
   }

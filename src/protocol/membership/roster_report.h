@@ -1,5 +1,6 @@
 #pragma once
 
+#include <set>
 #include <string>
 #include <vector>
 
@@ -14,7 +15,8 @@ struct KnownWorker {
   bool was_met = false;         // It has been reachable since the reporter's start.
   bool has_left = false;        // See RosterEntry::has_left.
   bool is_second_hand = false;  // See RosterEntry::is_second_hand.
-  FARPIPE_FIELDS(name, address, was_met, has_left, is_second_hand)
+  bool has_left_concurrently = false;  // See RosterEntry::has_left_concurrently.
+  FARPIPE_FIELDS(name, address, was_met, has_left, is_second_hand, has_left_concurrently)
 };
 
 // What one worker knows about the members of its run. See ForkQuorum.
@@ -24,10 +26,12 @@ struct RosterReport {
   bool has_stored_roster = false;    // That roster was not empty at its start.
   bool is_running = false;           // It has joined its run, and is not paused.
   bool is_advancing = false;         // Its side has every stage, and no commit is overdue.
-  bool is_lost = false;              // `workers` may be incomplete. See WorkerRoster::GetLossAge.
-  bool has_commit = false;
+  bool is_lost = false;              // See Context::has_lost_roster.
+  std::set<WorkerName> lost_names;   // Of each RosterLoss that is not repaired.
+  // The workers whose RosterLoss, if they have one, `workers` makes up for.
+  std::set<WorkerName> covered_names;
   FARPIPE_FIELDS(workers, is_restored, has_stored_roster, is_running, is_advancing, is_lost,
-                 has_commit)
+                 lost_names, covered_names)
 };
 
 }  // namespace farpipe

@@ -7,54 +7,61 @@
 namespace farpipe {
 namespace {
 
-// Otherwise weeks of preemptions would fill the status with machines that no longer exist.
-constexpr Duration kMaxListedAbsence = std::chrono::hours(24);
 // Each change of a stored absence is a write.
 constexpr int64_t kStoredAbsenceUnitMs = 600'000;
 constexpr size_t kMaxSentEntryCount = 1024;  // So that an update fits a frame.
 
 RosterEntry CreateEntry(const WorkerInfo& worker) {
-  return {worker.name,      worker.stage,      worker.site, worker.address, worker.hosted_stages,
-          /*absence_ms=*/0, worker.is_draining};
+  return {.name = worker.name,
+          .stage = worker.stage,
+          .site = worker.site,
+          .address = worker.address,
+          .hosted_stages = worker.hosted_stages,
+          .has_left = worker.is_draining,
+          .has_left_concurrently = worker.is_draining};
+}
+
+// For a departure that does not depend on this worker's own.
+void MarkAsRetired(RosterEntry& entry) {
+  entry.has_left = true;
+  entry.has_left_concurrently = false;
 }
 
 }  // namespace
 
 void WorkerRoster::RestoreEntries(const std::vector<RosterEntry>& entries) {
   has_stored_entries_ = !entries.empty();
+  RecordSavedEntries(entries);
   MergeEntries(entries);
   UpdateAbsences();
 }
 
-std::optional<int64_t> WorkerRoster::GetLossAge() const {
-  if (!roster_loss_time_ || context_.now > *roster_loss_time_ + kMaxListedAbsence) {
-    return std::nullopt;
-  }
-  const int64_t age_ms = (context_.now - *roster_loss_time_) / milliseconds(1);
-  return age_ms - age_ms % kStoredAbsenceUnitMs;
+void WorkerRoster::RecordSavedEntries(const std::vector<RosterEntry>& entries) {
+  saved_name_hashes_.resize(entries.size());
+  std::ranges::transform(entries, saved_name_hashes_.begin(), std::hash<WorkerName>(),
+                         &RosterEntry::name);
+  std::ranges::sort(saved_name_hashes_);
 }
 
-void WorkerRoster::SetLossAge(int64_t age_ms) {
-  roster_loss_time_ = context_.now - milliseconds(std::clamp<int64_t>(
-                                         age_ms, 0, kMaxListedAbsence / milliseconds(1)));
+bool WorkerRoster::IsSaved(const WorkerName& name) const {
+  return std::ranges::binary_search(saved_name_hashes_, std::hash<WorkerName>()(name));
 }
 
-bool WorkerRoster::MergeLossAge(const RosterRequest& request, bool has_commit) {
-  const bool is_lost = GetLossAge().has_value();
-  if (is_lost && request.has_commit && !request.loss_age_ms) {
-    roster_loss_time_.reset();
-  } else if (!is_lost && !has_commit && request.loss_age_ms) {
-    SetLossAge(*request.loss_age_ms);
-  } else {
-    return false;
-  }
-  ++merge_version_;
-  return true;
+bool WorkerRoster::IsKnown(const WorkerName& name) const {
+  return IsSaved(name) || std::ranges::count(restored_entries_, name, &RosterEntry::name) > 0;
+}
+
+std::vector<RosterLoss> WorkerRoster::ListLossesToStore() const {
+  std::vector<RosterLoss> losses = losses_.ListLosses();
+  for (RosterLoss& loss : losses) loss.age_ms -= loss.age_ms % kStoredAbsenceUnitMs;
+  return losses;
 }
 
 bool WorkerRoster::MergeUpdate(RosterUpdate update) {
+  if (update.history) losses_.MergeLosses(update.history->losses);
   for (RosterEntry& entry : update.entries) {
     entry.is_second_hand = true;
+    entry.has_left_concurrently = entry.has_left;
     const auto known = std::ranges::find(restored_entries_, entry.name, &RosterEntry::name);
     const RetentionRule* rule = FindOrNull(update.rules, entry.name);
     // For a known worker, the lack of a stored rule means that it has this worker's.
@@ -87,7 +94,10 @@ bool WorkerRoster::MergeEntries(const std::vector<RosterEntry>& entries) {
     const auto known = std::ranges::find(restored_entries_, entry.name, &RosterEntry::name);
     if (known == restored_entries_.end()) continue;
     known->is_second_hand &= entry.is_second_hand;
-    has_changed |= entry.has_left && !std::exchange(known->has_left, true);
+    if (entry.has_left && !std::exchange(known->has_left, true)) {
+      known->has_left_concurrently = entry.has_left_concurrently;
+      has_changed = true;
+    }
     if (known->hosted_stages.empty()) known->hosted_stages = entry.hosted_stages;
   }
   return has_changed;
@@ -101,18 +111,23 @@ void WorkerRoster::ForgetWorker(const WorkerName& name) {
     context_.forgotten_workers.insert(name);
   }
   const auto known = std::ranges::find(restored_entries_, name, &RosterEntry::name);
-  if (known != restored_entries_.end()) known->has_left = true;
+  if (known != restored_entries_.end()) MarkAsRetired(*known);
 }
 
 RosterUpdate WorkerRoster::AnswerRequest(const RosterRequest& request) const {
   std::vector<RosterEntry> entries = ListAbsentWorkers(/*includes_replaced=*/true);
+  std::vector<RosterLoss> losses = losses_.ListLosses();
+  losses.resize(std::min(losses.size(), kMaxSentEntryCount));
+  // The repair of a loss must reach every worker together with the entries that make up for it.
+  const bool includes_restored = request.includes_restored || !losses.empty();
   std::erase_if(entries, [&](const RosterEntry& entry) {
-    return !request.includes_restored && membership_.FindRecord(entry.name) == nullptr &&
+    return !includes_restored && membership_.FindRecord(entry.name) == nullptr &&
            !context_.differing_rules.contains(entry.name);
   });
   std::ranges::stable_sort(entries, {}, &RosterEntry::absence_ms);
   entries.resize(std::min(entries.size(), kMaxSentEntryCount));
   RosterUpdate update{std::move(entries)};
+  if (!losses.empty()) update.history = {.losses = std::move(losses)};
   for (const RosterEntry& entry : update.entries) {
     if (const RetentionRule* rule = FindOrNull(context_.differing_rules, entry.name)) {
       update.rules[entry.name] = *rule;
@@ -139,11 +154,29 @@ void WorkerRoster::TrackStaleRecords() {
   }
 }
 
+void WorkerRoster::TrackDrains() {
+  if (!context_.is_draining) return;
+  if (!earlier_drained_names_) {
+    earlier_drained_names_.emplace();
+    for (const WorkerInfo* worker : membership_.ListUnreachable()) {
+      if (worker->is_draining) earlier_drained_names_->insert(worker->name);
+    }
+  }
+  std::erase_if(*earlier_drained_names_,
+                [&](const WorkerName& name) { return membership_.FindReachable(name) != nullptr; });
+}
+
+RosterEntry WorkerRoster::CreateAbsentEntry(const WorkerInfo& worker) const {
+  RosterEntry entry = CreateEntry(worker);
+  entry.has_left_concurrently &=
+      earlier_drained_names_ && !earlier_drained_names_->contains(worker.name);
+  if (IsForgotten(worker)) MarkAsRetired(entry);
+  return entry;
+}
+
 void WorkerRoster::UpdateLostEntries() {
   for (const WorkerInfo* worker : membership_.ListUnreachable()) {
-    RosterEntry entry = CreateEntry(*worker);
-    entry.has_left |= IsForgotten(*worker);
-    lost_entries_[worker->name] = {std::move(entry), loss_times_.at(worker->name)};
+    lost_entries_[worker->name] = {CreateAbsentEntry(*worker), loss_times_.at(worker->name)};
   }
   std::erase_if(lost_entries_, [&](const auto& entry) {
     return membership_.FindReachable(entry.first) != nullptr ||
@@ -196,8 +229,7 @@ std::vector<RosterEntry> WorkerRoster::ListAbsentWorkers(bool includes_replaced)
     if (membership_.FindRecord(entry.name) == nullptr) entries.push_back(entry);
   }
   for (const WorkerInfo* worker : membership_.ListUnreachable()) {
-    entries.push_back(CreateEntry(*worker));
-    entries.back().has_left |= IsForgotten(*worker);
+    entries.push_back(CreateAbsentEntry(*worker));
     // Without an address, it does not count as replaced, also after a restart and at the peers.
     if (shared_addresses_.HasSharedAddress(worker->name)) entries.back().address.clear();
   }
@@ -218,7 +250,7 @@ std::vector<RosterEntry> WorkerRoster::ListAbsentWorkers(bool includes_replaced)
       if (milliseconds(entry.absence_ms) > kMaxListedAbsence) continue;
       if (used_addresses.contains({entry.address, entry.site})) {
         if (!includes_replaced) continue;
-        entry.has_left = true;  // So that no takeover waits for it after a restart.
+        MarkAsRetired(entry);  // So that no takeover waits for it after a restart.
       }
     }
     listed_entries.push_back(std::move(entry));
@@ -240,7 +272,10 @@ std::vector<RosterEntry> WorkerRoster::ListReportedWorkers() const {
 
 RosterReport WorkerRoster::CreateReport() const {
   RosterReport report{.has_stored_roster = has_stored_entries_,
-                      .is_lost = GetLossAge().has_value()};
+                      .is_lost = context_.has_lost_roster};
+  for (const RosterLoss& loss : losses_.ListLosses()) {
+    (loss.is_repaired ? report.covered_names : report.lost_names).insert(loss.name);
+  }
   for (const RosterEntry& entry : ListEntriesToStore()) {
     const bool had_record =
         membership_.FindRecord(entry.name) != nullptr || lost_entries_.contains(entry.name);
@@ -248,7 +283,8 @@ RosterReport WorkerRoster::CreateReport() const {
                               .address = entry.address,
                               .was_met = had_record && !entry.is_second_hand,
                               .has_left = entry.has_left,
-                              .is_second_hand = entry.is_second_hand});
+                              .is_second_hand = entry.is_second_hand,
+                              .has_left_concurrently = entry.has_left_concurrently});
   }
   return report;
 }

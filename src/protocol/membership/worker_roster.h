@@ -6,6 +6,7 @@
 
 #include "protocol/context.h"
 #include "protocol/membership/membership.h"
+#include "protocol/membership/roster_loss_tracker.h"
 #include "protocol/membership/roster_report.h"
 #include "protocol/membership/shared_address_tracker.h"
 
@@ -19,11 +20,12 @@ class WorkerRoster {
       : context_(context), membership_(membership) {}
 
   void RestoreEntries(const std::vector<RosterEntry>& entries);
-  // The time since the stored roster was lost, of this directory or of the worker from which an
-  // empty one has learned the run. Unset once an intact roster has replaced it, or its entries
-  // would have expired.
-  std::optional<int64_t> GetLossAge() const;
-  void SetLossAge(int64_t age_ms);
+  // `entries` are now on the disk.
+  void RecordSavedEntries(const std::vector<RosterEntry>& entries);
+  bool IsSaved(const WorkerName& name) const;
+  bool HasSavedEntry() const { return !saved_name_hashes_.empty(); }
+  RosterLossTracker& losses() { return losses_; }
+  std::vector<RosterLoss> ListLossesToStore() const;
   // Includes the workers whose address another one has now, as having left: they may have later
   // commits.
   std::vector<RosterEntry> ListEntriesToStore() const;
@@ -32,6 +34,8 @@ class WorkerRoster {
   void TrackSharedAddresses() { shared_addresses_.Update(membership_, context_.now); }
   // Maintains `unmet_names_`. Call it in every round.
   void TrackStaleRecords();
+  // Maintains `earlier_drained_names_`. Call it in every round.
+  void TrackDrains();
   // Whether another process has reported the loss of a host of `stage` that this one has never met.
   bool HasLostHost(Stage stage) const;
   // Sets RosterEntry::has_left. It does nothing unless `name` is an unreachable worker.
@@ -41,23 +45,21 @@ class WorkerRoster {
   std::vector<RosterEntry> ListAbsentWorkers(bool includes_replaced = false) const;
   // Also lists the replaced workers whose rules still apply, which `farpipe forget` must find.
   std::vector<RosterEntry> ListReportedWorkers() const;
-  // Sets the fields `workers`, `has_stored_roster` and `is_lost`.
+  // Leaves `is_restored`, `is_running` and `is_advancing` unset.
   RosterReport CreateReport() const;
 
-  RosterRequest CreateRequest(bool has_commit) const {
-    return {!has_stored_entries_, has_commit, GetLossAge()};
-  }
-  // Returns whether the neighbour's `request` has set or cleared GetLossAge.
-  bool MergeLossAge(const RosterRequest& request, bool has_commit);
+  RosterRequest CreateRequest() const { return {!has_stored_entries_}; }
   RosterUpdate AnswerRequest(const RosterRequest& request) const;
   // Adds the entries of unknown workers, and the departures and rules of those that this process
   // has not seen. Returns whether there were any.
   bool MergeUpdate(RosterUpdate update);
   // Increases with each change by a neighbour's message that must be stored without a delay.
-  uint64_t merge_version() const { return merge_version_; }
+  uint64_t merge_version() const { return merge_version_ + losses_.version(); }
 
  private:
   bool MergeEntries(const std::vector<RosterEntry>& entries);
+  RosterEntry CreateAbsentEntry(const WorkerInfo& worker) const;
+  bool IsKnown(const WorkerName& name) const;
   void UpdateLostEntries();
   bool MayBeForgotten(const WorkerName& name) const;
   bool IsForgotten(const WorkerInfo& worker) const;
@@ -76,7 +78,10 @@ class WorkerRoster {
   std::optional<Time> join_time_;  // When this process first reached another worker.
   // The unreachable workers that may have left before this one joined, although it has had records.
   std::set<WorkerName> unmet_names_;
-  std::optional<Time> roster_loss_time_;
+  // Set once this worker drains: the workers that had drained and were unreachable by then.
+  std::optional<std::set<WorkerName>> earlier_drained_names_;
+  std::vector<size_t> saved_name_hashes_;  // Sorted.
+  RosterLossTracker losses_{context_, membership_, std::bind_front(&WorkerRoster::IsKnown, this)};
   uint64_t merge_version_ = 0;
   // If so, it takes no entries from other disks: an old one would bring back retired workers.
   bool has_stored_entries_ = false;

@@ -67,6 +67,22 @@ enum class Responsiveness : uint8_t {
   kFrequentStalls,  // See StallDetector.
 };
 
+// What a state directory, or the most trusted of several, may do to an archive. See ArchiveRole.
+struct ArchiveClaim {
+  std::optional<Digest> owned_archive;  // The digest of the location to which it may add forks.
+  bool is_confirmed = false;            // It is known not to have been added to a copy.
+  bool is_copy = false;
+  FARPIPE_MESSAGE(ArchiveClaim, owned_archive, is_confirmed, is_copy)
+};
+
+// What a worker's state directory implies for the others.
+struct DirectoryReport {
+  ArchiveClaim archive_claim;
+  bool has_lost_roster = false;     // See Context::has_lost_roster.
+  bool may_have_missed_end = true;  // See NodeOptions::may_have_missed_end.
+  FARPIPE_MESSAGE(DirectoryReport, archive_claim, has_lost_roster, may_have_missed_end)
+};
+
 // What every worker knows about each worker. Each stores all of them, so the fields avoid padding.
 struct WorkerInfo {
   WorkerName name;
@@ -102,9 +118,9 @@ struct WorkerInfo {
   bool is_draining = false;  // See Drainer. Once it is unreachable, it has left the cluster.
   bool is_lagging = false;   // See Context::is_lagging.
   bool is_reserve = false;   // See Context::is_reserve.
-  std::optional<Digest> owned_archive;  // See Node::MarkArchiveOwner.
-  FARPIPE_MESSAGE(WorkerInfo, owned_archive, is_reserve, is_paused, is_draining, is_lagging, name,
-                  sequence, incarnation, stage, site, address, has_home_stage, hosted_stages,
+  std::optional<DirectoryReport> directory_report;  // Unset if it has the default values.
+  FARPIPE_MESSAGE(WorkerInfo, directory_report, is_reserve, is_paused, is_draining, is_lagging,
+                  name, sequence, incarnation, stage, site, address, has_home_stage, hosted_stages,
                   max_stage_count, ready, disk_error, has_data, link_throughputs, relative_speed,
                   boundary_creep, train_token_count, machine_id, responsiveness, has_slow_cpu,
                   job_failure, is_fetching_log, data_error, lacks_initial_weights, shared_files,
@@ -113,6 +129,9 @@ struct WorkerInfo {
   const RetentionReport& GetRetentionReport() const {
     static const RetentionReport kEmptyReport;
     return retention_reports.empty() ? kEmptyReport : retention_reports.front();
+  }
+  DirectoryReport GetDirectoryReport() const {
+    return directory_report.value_or(DirectoryReport());
   }
   // Such a worker gives up its stages if others can host them. See Withdrawal.
   bool DelaysCommits() const { return is_lagging || is_crash_looping; }
@@ -184,16 +203,34 @@ struct RosterEntry {
   int64_t absence_ms = 0;            // At least; the time between two processes does not count.
   bool has_left = false;             // It has drained, or an operator has had it forgotten.
   bool is_second_hand = false;       // No process of this directory has met it.
+  // With `has_left`: it may still have been draining when this worker began to drain, so its own
+  // roster may say that this worker has left. It is not sent, and is stored beside the entries.
+  bool has_left_concurrently = false;
   FARPIPE_MESSAGE(RosterEntry, name, stage, site, address, hosted_stages, absence_ms, has_left,
                   is_second_hand)
+};
+
+// Worker `name` has commits, but has lost its stored roster. See RosterLossTracker.
+struct RosterLoss {
+  WorkerName name;
+  int64_t age_ms = 0;        // At least; the time between two processes does not count.
+  bool is_repaired = false;  // A worker that knew it before the loss has sent its own roster.
+  FARPIPE_MESSAGE(RosterLoss, name, age_ms, is_repaired)
 };
 
 // Asks a neighbour for the workers that it cannot reach.
 struct RosterRequest {
   bool includes_restored = false;  // Also those that the neighbour's process has never seen.
-  bool has_commit = false;
-  std::optional<int64_t> loss_age_ms;  // See WorkerRoster::GetLossAge.
-  FARPIPE_MESSAGE(RosterRequest, includes_restored, has_commit, loss_age_ms)
+  // Two bytes. The schedule of each recorded seed of the simulator depends on this message's size.
+  uint8_t padding = UINT8_MAX;
+  FARPIPE_MESSAGE(RosterRequest, includes_restored, padding)
+};
+
+// What every worker passes on to every other.
+struct RosterHistory {
+  std::set<RetentionChange> retention_changes;
+  std::vector<RosterLoss> losses;
+  FARPIPE_MESSAGE(RosterHistory, retention_changes, losses)
 };
 
 struct RosterUpdate {
@@ -201,8 +238,8 @@ struct RosterUpdate {
   // Of `entries`. See Context::differing_rules. That of a forgotten worker is invalid.
   std::map<WorkerName, RetentionRule> rules;
   std::optional<RetentionRule> sender_rule;  // That of the other `entries`, if there are any.
-  std::set<RetentionChange> retention_changes;
-  FARPIPE_MESSAGE(RosterUpdate, entries, rules, sender_rule, retention_changes)
+  std::optional<RosterHistory> history;      // Unset if it would be empty.
+  FARPIPE_MESSAGE(RosterUpdate, entries, rules, sender_rule, history)
 };
 
 // Describes a payload that the receiver returns at once. See NetworkProber.

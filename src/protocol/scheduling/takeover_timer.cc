@@ -91,8 +91,11 @@ WorkerList TakeoverTimer::ListSurvivors() const {
 
 // They are less than half of the workers, and none of their processes has seen some stage.
 bool TakeoverTimer::MayHaveMissedEnd() const {
-  if (!context_.options.may_have_missed_end ||
-      membership_.ListReachable().size() >= context_.unseen_worker_count) {
+  const auto may_have_missed_end = [](const WorkerInfo* worker) {
+    return worker->GetDirectoryReport().may_have_missed_end;
+  };
+  if (membership_.ListReachable().size() >= context_.unseen_worker_count ||
+      !std::ranges::all_of(membership_.ListReachable(), may_have_missed_end)) {
     return false;
   }
   for (int stage = 0; stage < std::ssize(stages_); ++stage) {

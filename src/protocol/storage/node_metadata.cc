@@ -12,13 +12,6 @@ constexpr size_t kMaxAddressCount = 32;
 constexpr Duration kAddressInterval = milliseconds(500);
 constexpr Duration kIntervalPerWorker = milliseconds(10);  // Bounds the CPU time for the roster.
 
-std::vector<size_t> ComputeNameHashes(const std::vector<RosterEntry>& roster) {
-  std::vector<size_t> hashes(roster.size());
-  std::ranges::transform(roster, hashes.begin(), std::hash<WorkerName>(), &RosterEntry::name);
-  std::ranges::sort(hashes);
-  return hashes;
-}
-
 }  // namespace
 
 NodeMetadata::Contents NodeMetadata::ParseContents(ByteSpan bytes, Digest directory_id) {
@@ -29,16 +22,15 @@ NodeMetadata::Contents NodeMetadata::ParseContents(ByteSpan bytes, Digest direct
     // The names remain, because `fork` must know which workers may have a later history.
     for (RosterEntry& entry : contents.roster) entry.address.clear();
   }
+  for (RosterEntry& entry : contents.roster) {
+    entry.has_left_concurrently = contents.concurrently_left_names.contains(entry.name);
+  }
   return contents;
 }
 
 bool NodeMetadata::HasUnsavedMember() const {
   return member_version_ != overlay_.membership().member_version() && disk_.IsOpen() &&
          disk_.IsRetryDue() && !disk_.IsHung();
-}
-
-bool NodeMetadata::IsMemberSaved(const WorkerName& name) const {
-  return std::ranges::binary_search(saved_name_hashes_, std::hash<WorkerName>()(name));
 }
 
 void NodeMetadata::RestoreUnauditedSteps() {
@@ -67,7 +59,7 @@ void NodeMetadata::RestoreUnauditedSteps() {
 }
 
 void NodeMetadata::OnStoreOpened(ByteSpan bytes, bool is_lost) {
-  if (is_lost) roster_.SetLossAge(0);
+  if (is_lost) roster_.losses().RestoreOwnLoss(0);
   if (bytes.empty()) return;
   saved_ = ParseContents(bytes, context_.options.directory_id);
   RestoreUnauditedSteps();
@@ -95,8 +87,8 @@ void NodeMetadata::OnStoreOpened(ByteSpan bytes, bool is_lost) {
   // If a reachable worker has another rule by now, PolicyMerger must see that change.
   for (const auto& [name, rule] : saved_.differing_rules) context_.differing_rules[name] = rule;
   context_.absence_start = saved_.absence_start;
-  if (saved_.roster_loss_age_ms) roster_.SetLossAge(*saved_.roster_loss_age_ms);
-  saved_name_hashes_ = ComputeNameHashes(saved_.roster);
+  if (saved_.roster_loss_age_ms) roster_.losses().RestoreOwnLoss(*saved_.roster_loss_age_ms);
+  roster_.losses().RestoreLosses(saved_.roster_losses);
   roster_.RestoreEntries(std::exchange(saved_.roster, {}));
   overlay_.dialer().AddSeedAddresses(saved_.addresses);
 }
@@ -114,18 +106,27 @@ void NodeMetadata::SaveChanges(bool is_urgent) {
                     .hung_job_name = context_.hung_job_name,
                     .interrupted_process_count = context_.interrupted_process_count +
                                                  (context_.is_first_microbatch_pending ? 1 : 0)};
-  if (sites_.known_sites().size() > 1) contents.known_sites = sites_.known_sites();
+  if (sites_.known_sites().size() > 1) {
+    contents.known_sites = sites_.known_sites();
+    contents.site = context_.options.site;
+  }
   for (const Invalidation& invalidation : invalidations_.List()) {
     contents.invalidations.push_back({invalidation.excluded, invalidation.step});
   }
   contents.differing_rules = context_.differing_rules;
-  contents.roster_loss_age_ms = roster_.GetLossAge();
+  roster_.losses().TrackRecords();  // A name must not be stored without its loss.
+  contents.roster_losses = roster_.ListLossesToStore();
+  for (const RosterLoss& loss : contents.roster_losses) {
+    if (context_.has_lost_roster && loss.name == context_.GetName()) {
+      contents.roster_loss_age_ms = loss.age_ms;
+    }
+  }
   contents.retention_history = context_.retention_history.value_or(RetentionHistory());
   contents.absence_start = context_.absence_start;
   // A worker's first rule needs no write of its own.
   const bool is_history_saved = contents.retention_history == saved_.retention_history ||
                                 contents.retention_history.known_rules.size() == 1;
-  const bool is_loss_saved = contents.roster_loss_age_ms == saved_.roster_loss_age_ms;
+  const bool is_loss_saved = contents.roster_losses == saved_.roster_losses;
   is_urgent |= std::exchange(merge_version_, roster_.merge_version()) != roster_.merge_version();
   if (context_.options.is_paused) contents.guest_stages = saved_.guest_stages;
   if (context_.options.has_home_stage) {
@@ -139,7 +140,7 @@ void NodeMetadata::SaveChanges(bool is_urgent) {
       contents.absence_start == saved_.absence_start &&
       contents.invalidations == saved_.invalidations && contents.suspicions == saved_.suspicions &&
       contents.interrupted_process_count == saved_.interrupted_process_count &&
-      contents.hung_job_name == saved_.hung_job_name &&
+      contents.hung_job_name == saved_.hung_job_name && contents.site == saved_.site &&
       contents.known_sites == saved_.known_sites && unaudited_steps_.IsSaved() &&
       (!earlier_machine_id_ || saved_.machine_key == GetOwnMachineKey());
   if (context_.now < next_address_time_ && are_findings_saved && !is_urgent) return;
@@ -149,7 +150,12 @@ void NodeMetadata::SaveChanges(bool is_urgent) {
       std::max<Duration>(kAddressInterval,
                          kIntervalPerWorker * overlay_.membership().ListReachable().size());
   contents.roster = roster_.ListEntriesToStore();
+  for (const RosterEntry& entry : contents.roster) {
+    if (entry.has_left_concurrently) contents.concurrently_left_names.insert(entry.name);
+  }
   const Digest roster_digest = ComputeDigest(Serialize(contents.roster));
+  const bool is_roster_saved = roster_digest == saved_roster_digest_ &&
+                               contents.concurrently_left_names == saved_.concurrently_left_names;
   for (const WorkerName& peer : overlay_.ListFloodPeers()) {
     if (const WorkerInfo* record = overlay_.membership().FindRecord(peer)) {
       contents.addresses.push_back(record->address);
@@ -158,7 +164,7 @@ void NodeMetadata::SaveChanges(bool is_urgent) {
   const auto is_saved = [&](const auto& address) {
     return ContainsValue(saved_.addresses, address);
   };
-  if (are_findings_saved && roster_digest == saved_roster_digest_ &&
+  if (are_findings_saved && is_roster_saved &&
       std::all_of(contents.addresses.begin(), contents.addresses.end(), is_saved)) {
     member_version_ = member_version;
     return;
@@ -173,11 +179,10 @@ void NodeMetadata::SaveChanges(bool is_urgent) {
   contents.machine_key = GetOwnMachineKey();
   is_saving_ = true;
   // Without its roster, a worker with damaged metadata could be forked alone.
-  const bool needs_copy = !is_history_saved || !is_loss_saved || !contents.invalidations.empty() ||
-                          !contents.suspicions.empty() ||
-                          contents.suspicions != saved_.suspicions ||
-                          contents.known_sites != saved_.known_sites ||
-                          !unaudited_steps_.IsSaved() || roster_digest != saved_roster_digest_;
+  const bool needs_copy =
+      !is_history_saved || !is_loss_saved || !contents.invalidations.empty() ||
+      !contents.suspicions.empty() || contents.suspicions != saved_.suspicions ||
+      contents.known_sites != saved_.known_sites || !unaudited_steps_.IsSaved() || !is_roster_saved;
   disk_.Submit(
       [this, contents, roster_digest, needs_copy, member_version,
        version = unaudited_steps_.version()](Store& store) -> Completion {
@@ -189,7 +194,7 @@ void NodeMetadata::SaveChanges(bool is_urgent) {
           saved_ = contents;
           saved_.roster = std::vector<RosterEntry>();
           saved_roster_digest_ = roster_digest;
-          saved_name_hashes_ = ComputeNameHashes(contents.roster);
+          roster_.RecordSavedEntries(contents.roster);
         };
       },
       [this, member_version](const std::string& error) {

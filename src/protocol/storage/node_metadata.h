@@ -41,14 +41,19 @@ class NodeMetadata {
   // Whether the stored roster may lack a member, and the disk can be expected to store it.
   bool HasUnsavedMember() const;
   // Whether the stored roster has `name`.
-  bool IsMemberSaved(const WorkerName& name) const;
-  bool HasSavedMember() const { return !saved_name_hashes_.empty(); }
+  bool IsMemberSaved(const WorkerName& name) const { return roster_.IsSaved(name); }
+  bool HasSavedMember() const { return roster_.HasSavedEntry(); }
 
   // `bytes` is StoreMetadata::content. Throws Error if it is malformed.
   static std::vector<RosterEntry> ParseRoster(ByteSpan bytes, Digest directory_id) {
     return ParseContents(bytes, directory_id).roster;
   }
-  // See WorkerRoster::GetLossAge.
+  static std::vector<RosterLoss> ParseRosterLosses(ByteSpan bytes) {
+    return ParseContents(bytes, Digest()).roster_losses;
+  }
+  // Returns the worker's own site. It is empty in a run with one site, and in earlier releases.
+  static std::string ParseSite(ByteSpan bytes) { return ParseContents(bytes, Digest()).site; }
+  // See Context::has_lost_roster.
   static bool IsRosterLost(ByteSpan bytes) {
     return ParseContents(bytes, Digest()).roster_loss_age_ms.has_value();
   }
@@ -74,13 +79,16 @@ class NodeMetadata {
     MachineId machine_key = kUnsharedMachine;  // Of the process that stored them.
     std::set<std::string> known_sites;         // Empty while the run has had only one.
     std::map<WorkerName, RetentionRule> differing_rules;
-    std::optional<int64_t> roster_loss_age_ms;  // See WorkerRoster::GetLossAge.
+    std::optional<int64_t> roster_loss_age_ms;  // Set with Context::has_lost_roster.
     RetentionHistory retention_history;
     std::optional<RetentionChange> absence_start;  // See Context::absence_start.
+    std::vector<RosterLoss> roster_losses;
+    std::set<WorkerName> concurrently_left_names;  // See RosterEntry::has_left_concurrently.
+    std::string site;                              // This worker's, if `known_sites` is not empty.
     FARPIPE_MESSAGE(Contents, invalidations, addresses, suspicions, guest_stages, roster,
                     directory_id, legacy_unaudited_step, hung_job_name, interrupted_process_count,
                     unaudited_steps, machine_key, known_sites, differing_rules, roster_loss_age_ms,
-                    retention_history, absence_start)
+                    retention_history, absence_start, roster_losses, concurrently_left_names, site)
   };
 
   // Omits the addresses, also in the roster, if they were stored under another `directory_id`.
@@ -102,7 +110,6 @@ class NodeMetadata {
   SiteTracker& sites_;
   Contents saved_;  // Without its roster, which grows with the cluster.
   Digest saved_roster_digest_ = ComputeDigest(Serialize(std::vector<RosterEntry>()));
-  std::vector<size_t> saved_name_hashes_;        // Of that roster, sorted.
   std::optional<MachineId> earlier_machine_id_;  // Of this machine, before its last reboot.
   uint64_t member_version_ = 0;  // Membership::member_version of the last attempt that has ended.
   uint64_t merge_version_ = 0;   // WorkerRoster::merge_version of the last attempt.
