@@ -10,6 +10,6 @@
 
 **Wrong guess.** It seemed to need the peers' inventories, and a test seemed to depend on timing. Blocked writes hold the run at a step.
 
-**Limit.** The list says what the cluster should hold. After a restore from the archive, an older snapshot may exist only there; the command is then refused, and names the retained steps.
+**Limit.** The list says what the cluster should hold. After a restore from the archive, an older snapshot may exist only there ([S552](bug-S552-advice-after-a-restore.md)).
 
 **Test.** `test_advice_names_a_stored_step_after_a_change_of_the_snapshot_interval`.

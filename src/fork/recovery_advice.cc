@@ -52,6 +52,18 @@ double SelectLearningRate(double rate, Step step, const RunHistory& history) {
 
 }  // namespace
 
+RevertedChanges ListRevertedChanges(const RunHistory& history, int run_index, Step step) {
+  RevertedChanges changes{FindComputingRun(history, run_index, step)};
+  const RunRecord& parent = history.at(changes.parent_index);
+  for (const std::string& line : ListDifferentSettings(parent, history.back())) {
+    const std::string name = GetSettingName(line);
+    changes.overrides.push_back(name == "training.steps" ? FormatRunSetting(history.back(), name)
+                                                         : line);
+  }
+  changes.has_other_data = !HasSameData(parent, history.back());
+  return changes;
+}
+
 // Any fork after the selected commit may have caused the divergence, so the advice undoes all their
 // changes except that of the run's length.
 std::string AddRecoveryAdvice(const std::string& failure, const Config& config,
@@ -71,15 +83,15 @@ std::string AddRecoveryAdvice(const std::string& failure, const Config& config,
   std::vector<std::string> overrides;
   ForkTarget arguments = target.empty() ? ForkTarget{directory} : target;
   if (const RunHistory& history = config.history; !history.empty()) {
-    const int parent_index = FindComputingRun(history, commits.GetNewestCommit().run_index, step);
-    const RunRecord& parent = history.at(parent_index);
-    for (const std::string& line : ListDifferentSettings(parent, history.back())) {
-      const std::string name = GetSettingName(line);
-      if (name == "optimizer.learning_rate") continue;
-      overrides.push_back(name == "training.steps" ? FormatRunSetting(history.back(), name) : line);
-    }
-    if (!HasSameData(parent, history.back())) arguments.emplace_back(kParentDataOption);
-    const OptimizerSettings earlier = ParseDefinition(parent.definition).optimizer;
+    const RevertedChanges changes =
+        ListRevertedChanges(history, commits.GetNewestCommit().run_index, step);
+    overrides = changes.overrides;
+    std::erase_if(overrides, [](const std::string& line) {
+      return GetSettingName(line) == "optimizer.learning_rate";
+    });
+    if (changes.has_other_data) arguments.emplace_back(kParentDataOption);
+    const OptimizerSettings earlier =
+        ParseDefinition(history.at(changes.parent_index).definition).optimizer;
     if (earlier.name != optimizer.name || earlier.learning_rate < optimizer.learning_rate) {
       optimizer = earlier;
     }

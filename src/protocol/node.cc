@@ -1,6 +1,7 @@
 #include "protocol/node.h"
 
 #include "config/links.h"
+#include "protocol/commit/rollback_advice.h"
 #include "protocol/node_implementation.h"
 
 namespace farpipe {
@@ -139,15 +140,7 @@ const std::set<RetentionRule>& Node::GetPeerRules() const {
 }
 
 std::set<Step> Node::ListRetainedSteps() const {
-  const Context& context = implementation_->context;
-  std::set<Step> steps;
-  for (const auto& [step, reason] : context.ListLineageSteps(GetCommittedStep())) {
-    const bool was_discarded =
-        reason == RetentionReason::kSnapshot && context.retention_history &&
-        context.retention_history->WasDiscarded(context.retention, context.options.history, step);
-    if (!was_discarded) steps.insert(step);
-  }
-  return steps;
+  return ListRollbackSteps(implementation_->context, GetCommittedStep());
 }
 
 void Node::SetArchiveClaim(const ArchiveClaim& claim) {

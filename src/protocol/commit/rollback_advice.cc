@@ -3,6 +3,8 @@
 #include <algorithm>
 
 #include "base/command_line.h"
+#include "fork/fork_changes.h"
+#include "fork/recovery_advice.h"
 
 namespace farpipe {
 namespace {
@@ -45,19 +47,40 @@ bool HasOnlyClearedOpponents(const Suspicions& suspicions, const Suspicion& susp
 
 std::string DescribeRollback(const Context& context, Step first_step, Step committed_step) {
   // Other recent steps would expire before the operator has typed the command.
-  for (Step step = first_step - 1; step > Step(0); step = step - 1) {
-    if (context.IsPermanent(step) || context.retention.IsRetainedSnapshot(step, committed_step)) {
-      return fmt::format("roll back with `{}`, which abandons {} committed steps",
-                         FormatShellCommand({"farpipe", "fork", "--fork-at", fmt::to_string(step),
-                                             context.options.address, "--secret-file", "FILE"}),
-                         committed_step - step);
-    }
+  const std::set<Step> steps = ListRollbackSteps(context, committed_step);
+  const auto first_suspect_step = steps.lower_bound(first_step);
+  if (first_suspect_step == steps.begin()) {
+    return "`farpipe fork --fork-at` has no earlier snapshot or pin to roll back to, so start a "
+           "new run";
   }
-  return "`farpipe fork --fork-at` has no earlier snapshot or pin to roll back to, so start a new "
-         "run";
+  const Step step = *std::prev(first_suspect_step);
+  std::vector<std::string> words = {
+      "farpipe",       "fork", "--fork-at", fmt::to_string(step), context.options.address,
+      "--secret-file", "FILE"};
+  RevertedChanges changes;
+  if (const RunHistory& history = context.options.history; !history.empty()) {
+    changes = ListRevertedChanges(history, GetCurrentRunIndex(history), step);
+  }
+  for (const std::string& line : changes.overrides) words.insert(words.end(), {"--set", line});
+  if (changes.has_other_data) words.emplace_back(kParentDataOption);
+  const bool reverts_changes = !changes.overrides.empty() || changes.has_other_data;
+  return fmt::format("roll back with `{}`, which abandons {} committed steps{}",
+                     FormatShellCommand(words), committed_step - step,
+                     reverts_changes ? ", and keeps only the run's length of the later forks" : "");
 }
 
 }  // namespace
+
+std::set<Step> ListRollbackSteps(const Context& context, Step committed_step) {
+  std::set<Step> steps;
+  for (const auto& [step, reason] : context.ListLineageSteps(committed_step)) {
+    const bool was_discarded =
+        reason == RetentionReason::kSnapshot && context.retention_history &&
+        context.retention_history->WasDiscarded(context.retention, context.options.history, step);
+    if (!was_discarded) steps.insert(step);
+  }
+  return steps;
+}
 
 std::map<WorkerName, std::string> DescribeRollbacks(const Context& context,
                                                     const InvalidationLog& invalidations,
