@@ -9,4 +9,5 @@ A restored worker's state counts only after its first gossip, which its peer sen
 
 **Limit.** If that first gossip comes from a worker that does not know of the exclusion yet, or the replacement has restarted with metadata of its own, it is still refused, and the error advises a new name.
 
-**Test.** `test_a_restored_replacement_may_have_the_name_of_an_excluded_worker`.
+**Test.** `test_a_restored_replacement_may_have_the_name_of_an_excluded_worker`. As an expected failure it waited for the exit or for 1,000 more commits. With the fix that measured speed:
+one of 12 stressed runs had followed 900 steps at its timeout. It now waits for the readmission itself, and for the replacement's own updates 20 steps later.

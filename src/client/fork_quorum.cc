@@ -84,8 +84,7 @@ std::set<WorkerName> ForkQuorum::ListLostRosters() const {
     names.insert(report.lost_names.begin(), report.lost_names.end());
   }
   for (const auto& [name, report] : reports_) {
-    std::erase_if(names,
-                  [&](const WorkerName& lost) { return report.covered_names.contains(lost); });
+    for (const WorkerName& covered_name : report.covered_names) names.erase(covered_name);
   }
   return names;
 }

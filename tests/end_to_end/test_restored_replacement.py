@@ -31,10 +31,14 @@ def test_a_restored_replacement_may_have_the_name_of_an_excluded_worker(run):
     replacement = group.processes["s1b"]
     wait_until(lambda: "Restored step" in log_path.read_text(), "s1b has restored a step",
                [replacement])
-    step_count = max(len(group.read_commits(name)) for name in STAGES)
     for name in STAGES:
         group.processes[name].send_signal(signal.SIGCONT)
     wait_until(lambda: replacement.poll() is not None
-               or len(group.read_commits("s1b")) > step_count + 1000,
-               "s1b exits or follows the run")
+               or "replaces an excluded worker of that name" in log_path.read_text(),
+               "s1b exits or is readmitted")
+    step_count = max(len(group.read_commits(name)) for name in STAGES)
+    wait_until(lambda: replacement.poll() is not None
+               or any(event["step"] > step_count + 20
+                      for event in run.read_events("s1b", "update")),
+               "s1b exits or computes later steps")
     assert replacement.poll() is None, log_path.read_text()
