@@ -178,7 +178,7 @@ those from 400 on in 074dfce0, and those from 500 on in the later work. [promise
 |A11|fixed|P103|`launch` fails under a directory whose name is not UTF-8|
 |A12|fixed|P58|Known: a recorded handshake allows guessing the secret offline, and a secret under 16 bytes only gives a warning|
 |A13|fixed|P26, P18|A worker without `--stage` that restarts before its data is mounted never retries, and never prints a data error. Files that a worker does not need hang or end its start, and a replay waits silently for deleted initial weights|
-|A14|partly fixed|B4, B8|Known: a lost fork origin stalls until the earlier run's data returns; a suspended launcher blocks its workers; `ChooseHosting` cycles until a guard ends it; a worker at 10% speed halved the goodput in 2 of 6 runs|
+|A14|partly fixed|B4, B8|Known: a lost fork origin stalls until the earlier run's data returns, which no program can avoid; `ChooseHosting` can cycle until a guard ends it, with no known cause or reproduction. A worker at 10% speed no longer shows a loss ([journal](bug-a14-suspended-launcher.md))|
 |A15|fixed|B4, P63|A path-MTU black hole on one replica stops the run without limit, and one silent connection stops it for 30 s instead of 1.5|
 |A16|fixed|P60|A `--join` host name with one address per machine isolates every worker|
 |A17|fixed|P108, P110|The memory estimate omits a step's messages, so a worker with the documented memory crashes. `--memory-mib` is exceeded twofold without a warning|
@@ -214,7 +214,7 @@ those from 400 on in 074dfce0, and those from 500 on in the later work. [promise
 |F310|fixed|P132|A worker that restarted as a paused one saved a copy that its leader had ordered before. `test_other_workers_continue_without_a_paused_one` met that once on overloaded cores|
 |A311|fixed|B4|`launch` ended a finished run with status 1 if a worker that was started by hand still held its directory under `workers/`. `test_wall_clock_skew_and_jumps_affect_nothing` met that once|
 |A312|open|B4|In one trial on 192 machines, step 1 nearly stalled for 20 s beside a machine whose connections kept timing out. The cause is not known ([journal](where-the-time-goes.md))|
-|A21|partly fixed|P58, P103|Messages outgrow 1 MiB with thousands of snapshots, which stalls the run, or with 240 stages, which crashes the sender|
+|A21|fixed|P58, P103|Messages outgrew 1 MiB with thousands of snapshots or 240 stages, which crashed the sender ([journal](bug-a21-message-sizes.md)). A step's cost still grows with the retained checkpoints; see A7|
 |A22|fixed|P106, P17|`fork`, `train` and `worker` deadlock or exit if a thread cannot be created|
 |A23|fixed|P26|A restart on a nearly full disk caps a worker at three stages for good|
 |A24|fixed|P52, P115|Ctrl-C under `throttle` kills `train`, which loses its computed steps|
@@ -235,7 +235,7 @@ those from 400 on in 074dfce0, and those from 500 on in the later work. [promise
 |F228|fixed|P161|A cut-off machine that has taken nothing over forks from its own old commit without `--fork-at`, which rolls the others back|
 |F222|fixed|P161|A cut-off side that has taken over forks from its own old commit without `--fork-at`, which rolls the others back|
 |A200|fixed|P160|`SIGTERM` ends a worker at once and saves nothing, so a spot machine's notice is unused|
-|A70|partly fixed|B4, P112|A fork freezes a worker whose disk hangs|
+|A70|partly fixed|B4, P112|A fork froze a worker whose disk hung. Its restart still blocks while a thread is in an uninterruptible wait of the kernel. No test of that: it needs a frozen mount ([journal](bug-a70-fork-with-a-hung-disk.md))|
 |A71|fixed|B4, P12|With 1 s per checkpoint read, a restarted fork alternates with its replay and commits nothing|
 |A72|fixed|B8|A machine whose network has recovered regains its roles a second later for each peer whose probe had timed out|
 |A73|fixed|B8|After two quick losses, a stage's only replica can be replaced by two new ones, which costs a transfer|
@@ -391,8 +391,8 @@ those from 400 on in 074dfce0, and those from 500 on in the later work. [promise
 |R260|fixed|P288|A finished run never exits while the upload of one state keeps failing|
 |R300|fixed|P39, P286|`pin` does not say whether the archive has the pin. One that was made during an outage is lost with all disks|
 |R301|fixed|P286|Workers follow a fork of a directory that was restored from their archive, and delete their steps after its origin|
-|S306|open|P92|`export` by directory without `--step` can fail while a fork abandons the step that it has selected. Repeating the command succeeds ([check](independent-check-0.4.0.md))|
-|A307|open|P27|The empty replacement of an excluded worker is refused under the old name if it restores from the archive first. A new name works, as the error says|
+|S306|fixed|P92|`export` by directory without `--step` failed while a fork abandoned the step that it had selected|
+|A307|fixed|P27|The empty replacement of an excluded worker was refused under the old name if it had restored from the archive first|
 |L200|fixed|P101|Standard models of width 64 with at most 1,024 tokens per step overflow their gradients|
 |M400|fixed|P13|An emptied site exited with 0, and was named as a holder of the final step, if any process remembered the first result|
 |M401|fixed|P13|The restart that status 5 advises exited with 0 without restoring the mirror|
@@ -440,7 +440,7 @@ those from 400 on in 074dfce0, and those from 500 on in the later work. [promise
 |A500|fixed|P18, B4|A worker that starts during an outage of the bucket with `data.initial_weights` stalls a new run for good|
 |A501|fixed|B4|A new cluster exits during an outage of the bucket, if it has `data.initial_weights` there or `training.mask_documents`|
 |A502|fixed|P288|Unusable AWS settings end `train` and hang workers of a run that has commits|
-|A503|partly fixed|P170, P172|Survivors that restart before the takeover never take over. A minority still waits for `forget` if the run may have ended meanwhile, or if its coordinator is an empty worker|
+|A503|partly fixed|P170, P172|Survivors that restarted before the takeover never took over, also with an empty coordinator. A minority still waits for `forget` if the run may have ended meanwhile, which it cannot tell from an outage. Test: `test_a_restarted_minority_takes_over_although_the_run_may_have_ended`|
 |A504|fixed|P42, P44|After the corpus is uploaded again with new ETags, every live `fork` is refused|
 |A505|fixed|P52|The first Ctrl-C does not end `train` while it waits for the bucket|
 |A506|fixed|P108, P109|The worker of a small stage exceeds its minimum `--memory-mib` with copies of a large stage, or with a standard model's codec|
@@ -452,20 +452,20 @@ those from 400 on in 074dfce0, and those from 500 on in the later work. [promise
 |S407|fixed|P119, P121|`plan` took an unlisted link for unlimited ([journal](bug-S407-unlisted-link.md)). Its underestimate of the 1.3B job's step is S290|
 |S408|partly fixed|P67|The manual's errors are corrected, and a test runs the walkthrough's commands. C25 is F414. C2, C16 to C18 and C33 are differences between the brief and the product, which the manual states, and no text can remove ([journal](bug-S408-manual-errors.md))|
 |F414|fixed|P21, P27|Empty workers whose `--join` address is away for 30 s start a second run ([journal](bug-F414-second-run-after-timeout.md))|
-|A402|open|P12, B4|With a commit interval above 1, workers that return from a partition make a healthy cluster repeat its steps. No test: it is a race, which its script hit at the third outage, after 2 minutes|
-|A404|open|P60, P92|A relayed export fails after outages of 3 s, and calls intact checkpoints missing. No test: it needs a network namespace, an outage within each transfer, and a timeout of 60 s|
+|A402|fixed|P12, B4|With a commit interval above 1, workers that returned from a partition made a healthy cluster repeat its steps ([journal](bug-A402-returning-replay.md))|
+|A404|fixed|P60, P92|A relayed export failed after outages of 3 s, and called intact checkpoints missing ([journal](bug-A404-export-after-outages.md))|
 |A405|partly fixed|P21|498 machines took a minute to their first commit. They take 17 s, against a target of 15, and a restart of stored workers is as slow as before ([journal](bug-A405-slow-start.md)). No test: it needs a measured time|
-|A406|partly fixed|P23|Three sites were slower than one alone. They no longer are on 498 machines, but two simulated shapes with short steps or few replicas take 1.25 and 1.5 times as long, and have no test ([journal](bug-A406-more-sites-are-slower.md))|
-|A407|open, not checked again|B4|Replicas behind one slow connection kept their microbatches for 17 s while others were idle. No test: it was seen once, has no script, and is a measured time|
-|A408|open|P44, P88|Every start takes quadratic time in the token files, and each file holds a descriptor, or two during a fork. Tests: `test_reads_at_a_start_are_linear_in_the_token_files`, `test_worker_holds_fewer_descriptors_than_token_files`|
+|A406|partly fixed|P23|Three sites were slower than one alone. A simulated shape with 6 replicas per stage still takes 1.65 times as long: `SmallSiteChoiceTest.ThreeSitesAreNoSlowerWithFewReplicasIsExpectedToFail` ([journal](bug-A406-more-sites-are-slower.md))|
+|A407|fixed|B4|Replicas behind one slow connection kept their microbatches while others were idle ([journal](bug-A407-late-replicas-keep-microbatches.md))|
+|A408|fixed|P44, P88|Every start took quadratic time in the token files, and each file held a descriptor ([journal](bug-A408-many-token-files.md))|
 |A409|fixed|P119, P120|`plan` took exponential time in the sites, and it and a coordinator then took their fifth power. 80 machines in 40 sites now take 61 s of CPU time instead of 391 on loaded cores ([journal](bug-A409-plan-with-many-sites.md))|
 |A410|fixed|B4, P18|Commits stalled while a worker deleted the expired files of a restored backup. Its script, with `cp` for `rsync`, shows it at 074dfce0 and passes now (one run each). No test of its own: it is a measured speed|
-|A411|open|P63, P104|Different values of `runtime.peer_timeout_ms` close healthy sessions. Test: `test_idle_session_survives_a_peer_with_a_longer_timeout`|
-|A414|open|P357|`fork` as root locks the directory's owner out, and `pin` fails on a copy without empty directories. Tests: `test_files_of_a_fork_by_root_belong_to_the_owner_of_the_directory`, `test_pin_accepts_a_copy_without_empty_directories`|
-|A416|open, not checked again|D9|Clients without the secret can evict handshakes, use up the log's quota of warnings, and starve `/metrics` (read). No test: each depends on a sustained rate of connections|
-|A417|open|B4, B8|One of three replicas that is suspended for 0.7 s of each second gives 1.2 steps per second, against 3.7 with it dead. No test: it is a measured speed|
+|A411|fixed|P63, P104|Different values of `runtime.peer_timeout_ms` closed healthy sessions ([journal](bug-A411-mixed-peer-timeouts.md))|
+|A414|fixed|P357|`fork` as root locked the directory's owner out, and `pin` failed on a copy without empty directories|
+|A416|fixed|D9|Clients without the secret could evict handshakes, use up the log's quota of warnings, and starve `/metrics` ([journal](bug-A416-anonymous-clients.md))|
+|A417|fixed|B4, B8|One of three replicas that was suspended for 0.7 s of each second halved the goodput, compared with that replica dead ([journal](bug-A417-intermittent-straggler.md))|
 |A419|fixed|P108, P420|An export by address took up to 8.6 states of one worker's memory; its script now measures 0.3. Test: `test_the_minimum_holds_during_an_export`, which has no relay|
-|A420|partly fixed|B4, P58, P60|Leads: many abandoned pins stall commits, and many forks overflow a frame (see A400). Fixed: a `--join` address that once reached the worker itself is never dialled again ([journal](bug-A420-own-address-is-never-dialled-again.md))|
+|A420|fixed|B4, P58, P60|Hundreds of abandoned pins stalled commits ([journal](bug-A420-many-abandoned-pins.md)), many forks overflowed a frame (see A400), and a `--join` address that once reached the worker itself was never dialled again ([journal](bug-A420-own-address-is-never-dialled-again.md))|
 |L400|open, not checked again|B5|On highly repetitive text, the defaults lose 4 to 50% without a notice. No test: it needs minutes of training|
 |L401|open|P98|Microbatches that move cross the link twice, so stragglers lower the forward ratio (7.85 for 8). No test: which microbatches move depends on measured speeds|
 |F410|fixed|P45, P86|A fork by address demanded both data settings, and then dropped `data.train_weights`|
@@ -493,7 +493,7 @@ those from 400 on in 074dfce0, and those from 500 on in the later work. [promise
 |R504|fixed|P283, P286|A launched side branch archived another tokenizer|
 |R505|fixed|P283, P285|A launched side branch followed a source that had once made the same fork|
 |R507|fixed|P288|If a run was forked and all its workers were replaced during an outage of the archive, uploads stopped|
-|R508|fixed, apart from R524|P285|A worker that was added to a copied cluster let the copy fork the archive|
+|R508|fixed|P285|A worker that was added to a copied cluster let the copy fork the archive|
 |R509|fixed|P285|R500 remained during an outage of the archive ([journal](bug-R500-fork-behind-the-archive.md))|
 |M504|fixed|P37|After the fix of M413, a joiner with a shorter `commit_every` made all workers delete the steps of their `keep_last`|
 |S505|fixed|P37|After a rolling change of `commit_every`, an automatic pin could have only one stage, so a mirrored run ended with status 5|
@@ -518,9 +518,9 @@ those from 400 on in 074dfce0, and those from 500 on in the later work. [promise
 |M510|fixed|P289|Restarted workers counted an archive with a damaged final step as a site|
 |H500|fixed|P1|A joiner that contradicted a step which a lone replica had already committed was the only suspect, so there was no rollback advice once that replica died. Still none if it dies before the contradiction is reported (from reading the code)|
 |A510|fixed|B4|If the start order gave the whole share to a site's only worker behind a slow link, it never withdrew, and every commit waited for its total (3.5 s instead of 0.1 s)|
-|A511|open|B4|A withdrawn worker behind 1 Mbit/s got no mirror in 180 s (1 of 80 stressed runs, mode mixed). Inferred, not traced: each new leader restarts with the newest snapshot. No fix was tried, and it has no expected-failure test.|
+|A511|fixed|B4|Each new leader restarted a mirror with the newest snapshot, so a slow link completed none ([journal](bug-A511-new-leader-restarts-a-mirror.md))|
 |F506|fixed|P366|A stale worker at an absent peer's address forgot that peer, and forked alone|
-|F507|fixed, apart from F528|P366|A stale worker with damaged or missing `metadata` forked alone, and later one that had lost `audit_findings` too|
+|F507|fixed|P366|A stale worker with damaged or missing `metadata` forked alone, and later one that had lost `audit_findings` too|
 |F508|fixed|P46, P366|Replacements completed a majority against workers that did not know them, also after their restart or at a tie, so two sides forked|
 |A508|fixed|P112|After the fix of F402, a join beside one slow or blocked disk stopped all commits|
 |M520|fixed|P13|A mirror that was written but could not be read gave status 0|
@@ -532,21 +532,21 @@ those from 400 on in 074dfce0, and those from 500 on in the later work. [promise
 |R521|fixed|P285|A worker inherited the archive's ownership from the owner of another archive, so a copy forked the original's archive|
 |F522|fixed|P366|Workers that joined just after a partition began were voters, so both sides forked|
 |M523|fixed|P13|A drain trusted a copy of a snapshot or pin that its holder could not read back|
-|R524|open|P285|The workers that were added to a copied `worker` directory fork the original's archive once the copied one is away ([journal](bug-R524-added-workers-of-a-drained-copy.md)). Test: `test_the_added_workers_of_a_drained_copy_are_not_forked`|
+|R524|fixed|P285|The workers that were added to a copied `worker` directory forked the original's archive once the copied one was away ([journal](bug-R524-added-workers-of-a-drained-copy.md))|
 |M525|fixed|P37|A replacement at the same address ended the dead worker's `[checkpoint]` settings, so its snapshots were deleted|
 |M526|fixed|P37|An absent worker's `[checkpoint]` settings were lost if they equalled those of the worker that reported it|
 |M527|fixed|P13|After a partition, status 0 although retained snapshots were only in a site that was away|
-|F528|open|P366|A worker that has lost its roster forks without options once it meets a new worker that has a commit ([journal](bug-F528-new-worker-clears-a-lost-roster.md)). Test: `test_new_worker_with_its_own_commits_does_not_replace_a_lost_roster`|
+|F528|fixed|P366|A worker that had lost its roster forked without options once it met a new worker that had a commit ([journal](bug-F528-new-worker-clears-a-lost-roster.md))|
 |S529|fixed|P37|A false status 5 after a rollback, or an upgrade with another `snapshot_every`, if a worker is away ([journal](bug-S529-false-status-5.md))|
-|F530|partly fixed|P366|After a drain, a replacement and a restart, `fork --fork-at` needed `--force`. Two halves that drain together and restart apart, each with a replacement, can both fork with `--fork-at` ([journal](bug-F530-tie-after-a-drain-and-a-restart.md))|
+|F530|fixed|P366|After a drain, a replacement and a restart, `fork --fork-at` needed `--force`. Two halves that had drained together and restarted apart could both fork ([journal](bug-F530-tie-after-a-drain-and-a-restart.md))|
 |S531|as decided for M16|P13|A run with one site stays in `mirroring` while a worker cannot read back or write a snapshot. `status` names that worker, and no longer speaks of a second site ([journal](bug-S531-one-site-waits-for-a-mirror.md))|
 |F537|fixed|P334|The command that a refused worker printed could fork another run with the same secret ([journal](bug-F537-printed-fork-changes-another-run.md))|
 |F540|fixed|P45|`fork TARGET CONFIG` was refused after a fork to `update_delay = 1` had replaced CONFIG's `delayed_microbatches` ([journal](bug-F540-fork-with-a-replaced-delay.md))|
 |S534|fixed|P67, P68|A second replacement at one address left a false `worker_unreachable` alert ([journal](bug-S534-alert-after-two-replacements.md))|
 |S535|fixed|P13|Repeating a `launch` that had ended with status 5, without its second site, gave 0 ([journal](bug-S535-repeated-launch-hides-status-5.md))|
 |S536|fixed|P49|The advice after a divergence took the noise between batches for a rise ([journal](bug-S536-advice-on-a-noisy-loss.md))|
-|S538|open|P49|After a change of `checkpoint.snapshot_every`, a late worker's advice can name a step that never was a snapshot, so its command is refused. No test: it depends on timing ([journal](bug-S538-advice-of-a-missing-snapshot.md))|
-|A541|open|B4, P23|`FixedBatchTest.ALargerClusterIsNoSlowerIfLinksLimitTheStep` and `SiteChoiceTest.ThreeSitesAreNoSlowerWithSlowLinks` miss their limits under slightly other schedules ([journal](bug-A405-slow-start.md#two-tests-that-hold-only-by-their-seeds))|
+|S538|fixed|P49|After a change of `checkpoint.snapshot_every`, a late worker's advice named a step that never was a snapshot ([journal](bug-S538-advice-of-a-missing-snapshot.md))|
+|A541|fixed|B4, P23|Two simulator tests missed their limits under slightly other schedules, through four faults of the scheduler ([journal](bug-A541-limits-that-held-by-their-seeds.md))|
 |M542|fixed|P37|After a change of `[checkpoint]` settings, a worker with a shorter log deleted a step that another one pinned ([journal](bug-M542-pin-of-a-deleted-step.md))|
 |S543|fixed|P37|A run whose origin no disk had ended without naming it ([journal](bug-S543-lost-origin-is-not-named.md))|
 |M544|fixed|P39, P300|A pin file that was deleted under a running worker was never written again ([journal](bug-M544-deleted-pin-file.md))|
@@ -569,6 +569,14 @@ those from 400 on in 074dfce0, and those from 500 on in the later work. [promise
 |A604|fixed|P281, B4|After a data fork, a start read the replaced corpus, or waited for its bucket ([journal](bug-A604-start-opens-the-replaced-data.md))|
 |F605|fixed|P150|`--set data.train_weights=[]` on a single source was not recorded ([journal](bug-F605-weights-of-a-single-source.md))|
 |A606|fixed|P12, P18, P50|`launch` could not replay across a data fork ([journal](bug-A606-launch-cannot-replay-across-a-data-fork.md))|
+|A570|open|B4, B8|A leader whose network is cut for 0.21 s of each 0.3 s, which is less than a step, gives 0.63 of the goodput with it dead (simulated): `IntermittentStragglerTest.ShortNetworkOutagesCostNoMoreThanADeadLeaderIsExpectedToFail`|
+|A571|open|B4|If a machine's network drops to 4 Mbit/s, the open step waits for its sum: three steps take 28.5 s, against 3.3 s with it dead (simulated): `LateReplicaTest.ASlowMachineDelaysTheOpenStepNoMoreThanADeadOneIsExpectedToFail`|
+|A572|open|B4|Three more simulator tests missed their limits under another schedule (one more byte in two messages, and extra pings): `RebalancingTest.AStageThatLosesItsSpareGetsAnother` (2.27 s against 2.26), `ReserveTest.FewFastWorkersComputeAndATenthIsLostWithinThreeSteps` (5.58 s against 5.36) and `SharedStageTest.NeighboursRelieveASlowSiteUntilItIsFast`. Not traced. No expected-failure test: they pass with today's schedule|
+|R551|fixed|P285|A copy that had once had its own archive took over the original's, and deleted its steps there ([journal](bug-R551-copy-with-its-own-archive.md))|
+|F550|fixed|P366|Restarted workers whose rosters lacked the absent ones completed a stale worker's majority ([journal](bug-F550-voters-that-never-knew-the-absent.md))|
+|M553|fixed|P39|`pin` gave no warning although no disk of a second site had the pin, and a listing silently omitted a worker that had failed ([journal](bug-M553-pin-in-one-site.md))|
+|S552|open|P49|After a restore from the archive, the advice after a divergence can name a snapshot that only the archive has, so its command is refused ([journal](bug-S552-advice-after-a-restore.md)). Test: `test_advice_of_a_restored_cluster_names_a_stored_step`|
+|S554|fixed|P349|The rollback that `status` advised for an excluded machine was refused after a fork that had changed a setting ([journal](bug-S554-rollback-advice-after-a-fork.md))|
 
 ## Promises that conflict
 

@@ -88,7 +88,8 @@ class Endpoint : public TransportListener {
   }
   void OnConnectFailed(const std::string& /*address*/, ConnectFailure /*failure*/,
                        const std::string& /*reason*/) override {}
-  void OnClientRefused(const std::string& /*host*/, const std::string& /*reason*/) override {}
+  void OnClientRefused(const std::string& /*host*/, const std::string& /*reason*/,
+                       bool /*is_authenticated*/) override {}
   void OnNameTaken(const std::string& /*reason*/) override {}
   void OnQuery(const SharedBytes& /*request*/, QueryResponder /*respond*/) override {}
 
