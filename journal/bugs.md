@@ -577,6 +577,7 @@ those from 400 on in 074dfce0, and those from 500 on in the later work. [promise
 |M553|fixed|P39|`pin` gave no warning although no disk of a second site had the pin, and a listing silently omitted a worker that had failed ([journal](bug-M553-pin-in-one-site.md))|
 |S552|open|P49|After a restore from the archive, the advice after a divergence can name a snapshot that only the archive has, so its command is refused ([journal](bug-S552-advice-after-a-restore.md)). Test: `test_advice_of_a_restored_cluster_names_a_stored_step`|
 |S554|fixed|P349|The rollback that `status` advised for an excluded machine was refused after a fork that had changed a setting ([journal](bug-S554-rollback-advice-after-a-fork.md))|
+|R615|fixed|P285|A worker with an outdated listing uploaded a step that had expired ([journal](bug-R615-upload-of-an-expired-step.md))|
 
 ## Promises that conflict
 

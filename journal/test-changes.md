@@ -538,3 +538,4 @@ It also found races or weak assertions in six new tests. Their repairs were not 
 | `ArchiveRetentionTest.AbandonedStepsExpireOnceTheForkHasAnArchivedSnapshot` | An archived origin no longer expires the only snapshot (R611) | As strict. The old expectation contradicted the manual |
 | `test_idle_session_survives_a_peer_with_a_longer_timeout`, `test_open_limits.py` | Expected failures of A411 and A408. `MixedTimeoutsTest` replaces the first, and the second is now `test_many_token_files.py` | As strict for the transport, and stricter |
 | `FixedAddressGroup.stop_workers` | It first waits until the asked worker reaches all others. `test_no_sequence_of_starts_changes_the_history` waited for a step that its restarted workers already had, and once stopped the run before two had connected | PENDING |
+| `test_pin_warns_unless_a_holder_of_each_stage_has_it` | The survivors cannot store stage 1 of step 10. With a delay between the two kills, they rightly got a copy, and there was nothing to warn of | PENDING |

@@ -179,7 +179,10 @@ void ArchiveWriter::AddStepTasks(const LocalContents& local, StepId id, std::vec
   for (Stage stage; stage.value() < std::ssize(commit.state_digests); ++stage) {
     const StateInfo& info = states.emplace_back(
         StateInfo{.stage = stage, .step = id.step, .digest = commit.state_digests[stage.value()]});
-    const auto is_needed = [this, keys, info] { return !HasVerifiedState(archive_, keys, info); };
+    // RunTask asks again after a new listing, which may have a step that expires this one.
+    const auto is_needed = [this, &local, id, keys, info] {
+      return !HasVerifiedState(archive_, keys, info) && !CreateRetention(local).HasExpired(id);
+    };
     const std::filesystem::path path = reader.GetCheckpointPath(info);
     if (paths == local.files.end() || !paths->second.contains(path) || !is_needed()) continue;
     tasks.push_back({fmt::format("{}{}", task_prefix, stage), is_needed, [this, keys, path] {

@@ -217,6 +217,30 @@ TEST_F(ArchiveTest, ConcurrentWritersUploadEachStateOnceAndKeepACompleteStep) {
   }
 }
 
+// R615. The listed step is deleted before its manifest is read, so no step seems to be intact.
+TEST_F(ArchiveTest, AWriterWithAnOutdatedListingUploadsNoExpiredStep) {
+  FillDirectory("stale", {0, 1}, 4);
+  FillDirectory("current", {0, 1}, 6);
+  RunAllRounds(*CreateWriter("stale", 1), "stale");
+  const std::map<std::string, Bytes> initial_objects = bucket_.objects;
+  int index = 0;
+  for (bool has_paused = true; std::exchange(has_paused, false); ++index) {
+    bucket_.objects = initial_objects;
+    const auto store = OpenStore();
+    store->on_request = [&, remaining_count = index](const std::string& /*key*/) mutable {
+      if (remaining_count-- != 0) return;
+      has_paused = true;
+      RunAllRounds(*CreateWriter("current", 1), "current");
+      bucket_.put_counts.clear();
+    };
+    RunAllRounds(*CreateWriter("stale", 1, store), "stale");
+    for (const auto& [key, count] : bucket_.put_counts) {
+      EXPECT_THAT(key, testing::Not(testing::HasSubstr("/steps/"))) << index;
+    }
+  }
+  EXPECT_GT(index, 2);
+}
+
 // Without claims, any writer may pause at any point while another uploads and deletes.
 TEST_F(ArchiveTest, AWriterThatResumesAfterAPauseDamagesNothing) {
   FillDirectory("stale", {0, 1}, 4);
