@@ -9,6 +9,7 @@ An independent model's tests found it.
 **Fix.** (a) At its start, a worker computes from `commit_timing` whether machines four times as fast could have finished since its last commit, with two minutes for the clock's error. If not, the rule does not apply.
 (b) A lone machine takes over if it knows of absent workers, and all have drained or are forgotten.
 (c) Each worker's record has its answer to (a), and one reachable worker's suffices. Before, an empty coordinator, which has no timing, prevented the takeover.
+Its first test passed without the fix: an empty worker counts the absent ones only after up to 10 s, so with a shorter `runtime.rebalance_delay_ms` it does not apply the rule of A230 at all.
 
 **Open.** If the run may have ended, a minority waits for `forget`. Its disks are the same whether the others have finished and exited, or have failed, so no rule can both take over here and wait there.
 A timeout would only bring A230 back later. `test_a_restarted_minority_takes_over_although_the_run_may_have_ended` is an expected failure.

@@ -8,7 +8,7 @@ from worker_cluster import FixedAddressGroup
 SHORT_DELAYS = {"runtime.rebalance_delay_ms": 1000, "runtime.replay_delay_ms": 1000}
 
 
-def restart_east_alone(run, east, west, empty_names="", keeps_timing=True):
+def restart_east_alone(run, east, west, empty_names="", keeps_timing=True, delays=SHORT_DELAYS):
     """`east` has the names of the workers of stage 0, and `west` those of stage 1."""
     group = FixedAddressGroup(run, {**ENDLESS_RUN, "training.steps": 100000000}, names=east + west)
     group.start_workers(dict.fromkeys(east, 0), "--set=runtime.rebalance_delay_ms=0",
@@ -23,7 +23,7 @@ def restart_east_alone(run, east, west, empty_names="", keeps_timing=True):
     group.kill(*group.names)
     for name in "" if keeps_timing else east:
         (group.get_directory(name) / "commit_timing").unlink()
-    group.edit_config(SHORT_DELAYS)
+    group.edit_config(delays)
     group.start_workers(dict.fromkeys(empty_names + east, 0), site="east")
     return group
 
@@ -35,7 +35,9 @@ def test_a_restarted_minority_takes_over_far_from_the_end(run):
 
 
 def test_a_restarted_minority_takes_over_with_an_empty_worker_as_its_coordinator(run):
-    group = restart_east_alone(run, "a", "bcd", empty_names="z")
+    """An empty worker counts the absent ones only after up to 10 s."""
+    group = restart_east_alone(run, "a", "bcd", empty_names="z",
+                               delays={"runtime.rebalance_delay_ms": 12000})
     wait_for_commits(group, "a", 10)
     check_commits(group, "a")
 
