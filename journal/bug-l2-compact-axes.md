@@ -30,6 +30,16 @@ One run with 8,192 tokens per step, 8 stages, Muon and the defaults, validated o
 | gap | +1.7% | +1.7% | +2.1% | +2.1% |
 
 The gap at step 100 was +7.7% before. With its validation messages, the run's ratio is 5.35 (L5).
-The runs with AdamW and with 16,384 tokens were not repeated. Unit slope lowered a run of 20 steps with AdamW from +2.3% to +1.0% (`codec-unit-slope.md`), which is too short to close this bug.
+
+The run with AdamW, which had +8.2% at step 100, was repeated with commit 31e75ae4 on the Linux documentation. It has the same constant rate, and 1% of validation, so the reserve is on and
+the ratio is 8.22. Both runs were evaluated on 32 sequences:
+
+| step | 50 | 100 |
+| --- | --- | --- |
+| Uncompressed bf16 | 2.3152 | 2.2815 |
+| 8x | 2.3463 | 2.3092 |
+| gap | +1.3% | +1.2% |
+
+So both cases with 8,192 tokens are within 3%, with one seed each. The runs with 16,384 tokens, which leave the codec more bytes, were not repeated, and smaller steps were not measured.
 
 **Tests.** `CompactAxesTest` and `CompressionDefaultsTest.AStandardModelKeepsItsBitsInASmallStep`.
