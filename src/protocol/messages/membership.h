@@ -221,9 +221,7 @@ struct RosterLoss {
 // Asks a neighbour for the workers that it cannot reach.
 struct RosterRequest {
   bool includes_restored = false;  // Also those that the neighbour's process has never seen.
-  // Two bytes. The schedule of each recorded seed of the simulator depends on this message's size.
-  uint8_t padding = UINT8_MAX;
-  FARPIPE_MESSAGE(RosterRequest, includes_restored, padding)
+  FARPIPE_MESSAGE(RosterRequest, includes_restored)
 };
 
 // What every worker passes on to every other.
