@@ -13,3 +13,6 @@
 **Limit.** An empty worker opens its command's data before it asks for the run, so its command must name data that it can reach. So must a CONFIG that is passed to `fork`.
 
 **Tests.** `test_a_new_worker_does_not_download_the_replaced_corpus` and `test_a_fork_and_a_restart_do_not_need_the_replaced_bucket`.
+
+**A regression of the fix.** A fork that named both paths took the kept weights from the first worker that answered, even one that read no data and had other weights. Only a worker that has opened the run's data now answers without verifying
+(`test_a_fork_takes_no_weights_from_a_worker_that_reads_no_data`).

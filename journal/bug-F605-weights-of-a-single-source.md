@@ -11,3 +11,6 @@
 **Limit.** If the current fork has no commit yet and nothing else changes, both have one run ID, and `fork` says that it is the current run already.
 
 **Tests.** `test_a_fork_records_that_a_single_source_has_no_weight` and `test_a_rollback_removes_the_weight_of_a_single_source`.
+
+**Its twin.** A test of this fix found that a fork which replaced or reordered a pattern with a weight of 0 was accepted and dropped, so a later fork of the weights trained on the old pattern.
+Those patterns are compared too (`test_a_fork_records_a_replaced_pattern_that_has_weight_0`).

@@ -370,12 +370,12 @@ those from 400 on in 074dfce0, and those from 500 on in the later work. [promise
 |H276|fixed|P27|`unmirrored_steps` omits a snapshot whose only file cannot be read at present, so the status allows retiring that machine. Found by seed 28 of `RandomMirrorTest`|
 |H277|fixed|P170|Half of the machines never take over if the greedy choice of auditors fills the only worker with room for a later stage. Found by seeds 112 and 258 of `--lost-sites`|
 |L1|fixed|B5|The defaults (Muon, subspace) lose 3.0 to 5.0% at widths 64 and 128 with a 4x feed-forward layer and a small vocabulary, without a notice|
-|L2|partly fixed|B5|Known: a standard model with few tokens per step. SmolLM2 loses 3.0% with 16,384 and 8% with 8,192|
-|L3|partly fixed|B5|Known: a standard model from scratch at width 128 loses 3.3 to 5.2%, in part without a notice|
-|L4|open|B5|Known: AdamW on `fenmark` loses 5.5% in 400 steps|
+|L2|fixed|B5|Known: a standard model with few tokens per step. SmolLM2 with 8,192 lost 8%. It now has +2.1% with Muon after 200 steps, and +1.2% with AdamW after 100. The runs with 16,384 tokens (+3.0%) were not repeated|
+|L3|partly fixed|B5|Known: a standard model from scratch at width 128 loses 3.3 to 5.2%, in part without a notice. Those runs were not repeated. A short run on generated text loses 12%|
+|L4|open|B5|Known: AdamW on `fenmark` loses 5.5% in 400 steps, with commit 8a40d49. It was not run again. Width 64 on generated text loses 11%|
 |L5|fixed, and as decided below|P98|A standard model's validation messages are plain bf16 and are not counted: 8.23 reported, 5.35 on the link. Every report now counts them, and the budget does unless that would break the loss promise. See "Promises that conflict"|
 |L6|fixed|P97|Unmeasured settings give no notice: `backward_bits = 0.25` loses 45%. Known: neither does the 1.3B job|
-|L7|partly fixed|P47, D4|With the scalar quantizer, a fork that doubles the ratio halves the rank, and the loss rises by 39%. The rank is fixed; a doubled ratio can still cost over 1%|
+|L7|partly fixed|P47, D4|With the scalar quantizer, a fork that doubles the ratio halves the rank, and the loss rises by 39%. The rank is fixed. A doubled ratio still costs a narrow model 1.2 to 1.6% on text and 5 to 10% on generated text, as does starting with that ratio|
 |L8|fixed|P101|Below 1 bit, the gradient's noise grows at every boundary until the sum overflows, and the error blames the learning rate|
 |L99|fixed|P47|A fork that sets `compression.bits`, or has far fewer tokens per step, changes the rank without a notice|
 |R250|fixed|P289|A side branch, or a run with an incomplete pin, never completes its archive|
@@ -466,8 +466,8 @@ those from 400 on in 074dfce0, and those from 500 on in the later work. [promise
 |A417|fixed|B4, B8|One of three replicas that was suspended for 0.7 s of each second halved the goodput, compared with that replica dead ([journal](bug-A417-intermittent-straggler.md))|
 |A419|fixed|P108, P420|An export by address took up to 8.6 states of one worker's memory; its script now measures 0.3. Test: `test_the_minimum_holds_during_an_export`, which has no relay|
 |A420|fixed|B4, P58, P60|Hundreds of abandoned pins stalled commits ([journal](bug-A420-many-abandoned-pins.md)), many forks overflowed a frame (see A400), and a `--join` address that once reached the worker itself was never dialled again ([journal](bug-A420-own-address-is-never-dialled-again.md))|
-|L400|open, not checked again|B5|On highly repetitive text, the defaults lose 4 to 50% without a notice. No test: it needs minutes of training|
-|L401|open|P98|Microbatches that move cross the link twice, so stragglers lower the forward ratio (7.85 for 8). No test: which microbatches move depends on measured speeds|
+|L400|open|B5|On highly repetitive text, the defaults lose 14% at width 64, 30% at 128, and 2 to 3% at 256 and 512, without a notice. With half such text they lose up to 4.9%, and with a tenth under 3%. No rank closes the gap|
+|L401|open|P98|An input that is in flight when its microbatch moves crosses the link twice, so severe stragglers that keep changing lower the forward ratio (7.2 for 8)|
 |F410|fixed|P45, P86|A fork by address demanded both data settings, and then dropped `data.train_weights`|
 |F411|fixed|P45|A fork with a configuration file returned to weights that an earlier fork had replaced|
 |F412|fixed|P362|A repeated fork from a machine without the token files returned to one file of three|
@@ -578,6 +578,7 @@ those from 400 on in 074dfce0, and those from 500 on in the later work. [promise
 |S552|open|P49|After a restore from the archive, the advice after a divergence can name a snapshot that only the archive has, so its command is refused ([journal](bug-S552-advice-after-a-restore.md)). Test: `test_advice_of_a_restored_cluster_names_a_stored_step`|
 |S554|fixed|P349|The rollback that `status` advised for an excluded machine was refused after a fork that had changed a setting ([journal](bug-S554-rollback-advice-after-a-fork.md))|
 |R615|fixed|P285|A worker with an outdated listing uploaded a step that had expired ([journal](bug-R615-upload-of-an-expired-step.md))|
+|L580|fixed|P97|Another `optimizer.momentum` gets delayed microbatches by default, and neither it nor trained weights give a notice for the delay. A resumed run from trained weights prints the estimate of a run from scratch|
 
 ## Promises that conflict
 

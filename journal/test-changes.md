@@ -537,5 +537,15 @@ It also found races or weak assertions in six new tests. Their repairs were not 
 | `test_slow_links_get_a_relay_site_and_the_proposal_launches` | Its `launch` has fixed stages. With injected delays, a relay worker rightly became the guest of a slowed stage. `DetourTest.AStepIsShorterThanTheDirectLinkAllows` checks the same with guests allowed | The first version also gave `plan` fixed stages, which was weaker. This one is what the review proposed |
 | `ArchiveRetentionTest.AbandonedStepsExpireOnceTheForkHasAnArchivedSnapshot` | An archived origin no longer expires the only snapshot (R611) | As strict. The old expectation contradicted the manual |
 | `test_idle_session_survives_a_peer_with_a_longer_timeout`, `test_open_limits.py` | Expected failures of A411 and A408. `MixedTimeoutsTest` replaces the first, and the second is now `test_many_token_files.py` | As strict for the transport, and stricter |
-| `FixedAddressGroup.stop_workers` | It first waits until the asked worker reaches all others. `test_no_sequence_of_starts_changes_the_history` waited for a step that its restarted workers already had, and once stopped the run before two had connected | PENDING |
-| `test_pin_warns_unless_a_holder_of_each_stage_has_it` | The survivors cannot store stage 1 of step 10. With a delay between the two kills, they rightly got a copy, and there was nothing to warn of | PENDING |
+| `FixedAddressGroup.stop_workers` | It first waits until the asked worker reaches all others. `test_no_sequence_of_starts_changes_the_history` waited for a step that its restarted workers already had, and once stopped the run before two had connected | As strict. The manual promises only the reachable workers |
+| `test_pin_warns_unless_a_holder_of_each_stage_has_it` | The survivors cannot store stage 1 of step 10. With a delay between the two kills, they rightly got a copy, and there was nothing to warn of | As strict. The review showed that the fault rule alone causes no warning |
+| `DiskUsageTest` | Four more runs force both lost stages onto the workers that mirror a third, and the count with takeovers is 40 states instead of 27 (A291) | Stricter for covering the peak. The limit of 30% is looser, because it refers to the peak of more runs; the review accepts that, as the estimate is for the worst placement |
+| The simulator's check for gaps in a commit log | A truncation excuses only the records of its own segment | Stricter |
+| `test_an_abandoned_replay_with_a_faulty_worker_is_no_violation` | An expected failure, whose events must stay a violation. `test_only_a_replay_with_a_faulty_workers_inputs_is_no_violation` asserts both cases | As strict |
+| `test_plan_gives_an_unlisted_link_the_rate_of_its_path` | It compared the whole prediction with that of a listed link, which simulated workers now treat differently. It checks the link's rate, and that the path's rate and round trip affect the step | Weaker without the round trip, which was then added as the review proposed |
+| `SlowNetworkTest`, a case of `membership_test.cc` | A flag became an enum that also has frequent stalls | The first was weaker until it also asserted `HasSlowNetwork()`, as the review proposed |
+| `DeltaCodingTest.AMalformedDeltaIsAnError` | The product's limit is 128 MiB instead of 4 | As strict: one byte above it |
+| `plant_bugs.py` | "An end that ignores abandoned pins" was added and removed again, because `--ends` does not find it | An open gap of [that campaign](end-campaign.md) |
+| The tests of R524, F528, A414 (two) and S306 | No longer expected failures; the first two check more | As strict or stricter. Each fails without its fix |
+| `test_a_restored_replacement_may_have_the_name_of_an_excluded_worker` | No longer an expected failure. It waited for 1,000 commits, which measured speed, and now for the readmission and the worker's own updates | As strict. It fails without its fix |
+| `ForkQuorumTest.LostRosterNeedsBothOptionsUntilAnIntactOneAnswers`, `RosterRulesTest` | The intact report has `covered_names` instead of `has_commit`, which was the cause of F528 | At least as strict |

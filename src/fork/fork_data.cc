@@ -386,12 +386,21 @@ class DataSelector {
         file->name));
   }
 
+  // Returns an entry per weight, which is empty unless the weight is 0.
+  static std::vector<std::string> ListOmittedPatterns(const DataConfig& table) {
+    std::vector<std::string> patterns(table.train_weights.size());
+    for (size_t index = 0; index < std::min(patterns.size(), table.train.size()); ++index) {
+      if (table.train_weights[index] == 0) patterns[index] = table.train[index];
+    }
+    return patterns;
+  }
+
   // The digest does not cover the weight of a single source, or a pattern with a weight of 0. But a
-  // later fork that keeps data.train or data.train_weights depends on their number of entries.
-  bool HasOtherWeightCount(const DataConfig& table) {
+  // later fork that keeps data.train or data.train_weights depends on them.
+  bool HasOtherUnusedEntries(const DataConfig& table) {
     const DataConfig current = GetRunTable(GetCurrentRunIndex(history_));
     return !table.train.empty() && !current.train.empty() &&
-           table.train_weights.size() != current.train_weights.size();
+           ListOmittedPatterns(table) != ListOmittedPatterns(current);
   }
 
   void SelectChangedData() {
@@ -404,11 +413,11 @@ class DataSelector {
           "validation loss is not comparable with the earlier one");
     }
     CompareChatTemplates();
-    const bool may_change_weights =
-        IsOverridden(kWeightsName) || base_.data_overrides != current_.data_overrides;
+    const bool may_change_entries = IsOverridden(kWeightsName) || IsOverridden(kTrainName) ||
+                                    base_.data_overrides != current_.data_overrides;
     changes_.data_overrides =
         HasData(current_, changes_.data.digest) &&
-                !(may_change_weights && HasOtherWeightCount(changes_.config.data))
+                !(may_change_entries && HasOtherUnusedEntries(changes_.config.data))
             ? current_.data_overrides
             : ListDataSettings(changes_.config);
   }
@@ -421,7 +430,7 @@ class DataSelector {
     changes_.data = {*base_.data_digest, base_.mixture};
     changes_.data_overrides = current_.data_overrides;
     if (HasSameData(base_, current_) && (base_.data_overrides == current_.data_overrides ||
-                                         !HasOtherWeightCount(FindTable(changes_.base_index)))) {
+                                         !HasOtherUnusedEntries(FindTable(changes_.base_index)))) {
       return;
     }
     // The commands may name the abandoned data by now, so the fork needs paths of its own.
@@ -460,7 +469,7 @@ DataConfig FindTargetData(const ForkRequest& request, const RunHistory& history,
   if (!request.query_workers || (local.is_verified && !request.record_directory.empty())) {
     return local.table;
   }
-  DataConfig table = local.table;
+  DataConfig table = verifies_table ? local.table : DataConfig();
   for (const auto& [name, reply] : request.query_workers({.run_index = run_index,
                                    .run_id = history.at(run_index).run_id,
                                    .verifies_table = verifies_table})) {

@@ -1,6 +1,7 @@
 #include "worker/fork_check.h"
 
 #include "archive/directory_owner.h"
+#include "data/mixture_record.h"
 #include "data/outage_scope.h"
 #include "data/remote_buckets.h"
 #include "data/tokenizer_record.h"
@@ -34,6 +35,12 @@ StageCapacity ComputeStageCapacity(const WorkerOptions& options) {
     capacity.max_stage_count = node.max_stage_count;
   });
   return capacity;
+}
+
+bool HasOpenedData(const WorkerOptions& options, const RunRecord& run) {
+  return options.stage <= 0 &&
+         std::ranges::any_of(ReadMixtureRecords(options.state_directory),
+                             [&](const auto& entry) { return HasData(run, entry.first); });
 }
 
 }  // namespace
@@ -104,6 +111,8 @@ ForkDataReply AnswerForkDataQuery(const WorkerOptions& options, const ForkDataQu
     }
     AddRecordedMixtures(directory, history);
     if (query.fork_settings.empty()) {
+      // Nothing has checked the table of a worker that has not opened the data.
+      if (!query.verifies_table && !HasOpenedData(options, history[query.run_index])) return;
       const RunData data =
           options.stage > 0 || !query.verifies_table
               ? RunData{FindRecordedTable(history, query.run_index, directory)}

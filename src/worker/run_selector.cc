@@ -56,10 +56,11 @@ bool AreSameRun(const RunIdentity& left, const RunIdentity& right) {
          !HaveOtherData(left, right);
 }
 
-// A definition omits a setting that has its legacy value.
+// A definition omits training.delayed_microbatches if it is 0.
 bool DelaysMicrobatches(const RunIdentity& run) {
   return std::ranges::any_of(run.definition, [](const std::string& line) {
-    return line.starts_with("training.delayed_microbatches ");
+    return line.starts_with("training.delayed_microbatches ") ||
+           line == "training.update_delay = 1";
   });
 }
 

@@ -74,6 +74,30 @@ def test_a_fork_records_that_a_single_source_has_no_weight(run):
         "weight 1: web_*.bin, code_*.bin (2 files)"]
 
 
+def test_a_fork_records_a_replaced_pattern_that_has_weight_0(run):
+    directory = TrainedDirectory(
+        run, {**select_sources("web", "code"), "data.train_weights": [1, 0]})
+    directory.add_files("math_0")
+    directory.fork({"data.train": select_sources("web", "math")["data.train"]})
+    assert directory.fork({"data.train_weights": [3, 1]}) == [
+        "weight 0.75: web_*.bin (1 file)", "weight 0.25: math_*.bin (1 file)"]
+
+
+def test_a_fork_takes_no_weights_from_a_worker_that_reads_no_data(run):
+    for name in ("web_0", "code_0"):
+        write_shard(run.directory / f"{name}.bin", generate_tokens(3000, name))
+    group = FixedAddressGroup(
+        run, {**ENDLESS_RUN, **FIXED_STAGES, **select_sources("web", "code")}, "ab")
+    group.start("b", 0, "--set=data.train_weights=[1, 0]")
+    group.start("a", 1)
+    group.wait_for_step("a", 2)
+    write_shard(run.directory / "web_1.bin", generate_tokens(3000, 11))
+    result = check_success(group.query("fork", "b", '--set=data.train=["web_*.bin", "code_*.bin"]',
+                                       '--set=data.validation=["val.bin"]'))
+    sources = result.stdout.partition("Data of the fork:\n")[2]
+    assert "(2 files)" in sources and "(3 files)" not in sources, result.stdout
+
+
 def test_a_rollback_removes_the_weight_of_a_single_source(run):
     directory = TrainedDirectory(run, select_sources("web"))
     directory.fork({"data.train_weights": [3]})

@@ -2,6 +2,7 @@
 
 import re
 
+import pytest
 from launched_run import TIMEOUT_SECONDS, wait_until, write_toml
 from worker_cluster import FixedAddressGroup
 
@@ -36,8 +37,9 @@ def test_an_empty_worker_needs_no_memory_for_a_delay_that_its_run_lacks(run):
     assert group.processes["c"].poll() is None, group.read_log("c")
 
 
-def test_an_empty_worker_records_no_run_whose_delay_exceeds_its_memory(run):
-    group = start_small_worker(run)
+@pytest.mark.parametrize("arguments", [[], ["--set=training.update_delay=1"]], ids=["half", "all"])
+def test_an_empty_worker_records_no_run_whose_delay_exceeds_its_memory(run, arguments):
+    group = start_small_worker(run, *arguments)
     assert group.processes["c"].poll() == 1
     assert "needs at least" in group.read_log("c").splitlines()[-1]
     assert not group.get_directory("c").exists()

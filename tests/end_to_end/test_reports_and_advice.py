@@ -200,9 +200,10 @@ def test_fetched_commits_have_no_speed_in_tensorboard(run):
     assert count_speeds() <= speed_count
 
 
-def predict_run(run, rates):
+def predict_run(run, rates, round_trip_ms=0):
     """`rates` has the Mbit/s of each listed pair of sites."""
-    links = ", ".join(f"{{sites = {json.dumps(sites)}, mbit_per_second = {rate}}}"
+    links = ", ".join(f"{{sites = {json.dumps(sites)}, mbit_per_second = {rate}, "
+                      f"round_trip_ms = {round_trip_ms}}}"
                       for sites, rate in rates.items())
     return run_farpipe("plan", run.config_path, "--predict-only", "--teraflops", 1, "--json",
                        "--set", f"cluster.links=[{links}]")
@@ -226,6 +227,9 @@ def test_plan_gives_an_unlisted_link_the_rate_of_its_path(run):
         assert 8e-6 * link["bytes_per_step"] / link["busy_seconds"] == pytest.approx(1)
     faster = check_success(predict_run(run, {**rates, ("east", "west"): 5}))
     assert json.loads(faster.stdout)["step_seconds"] < plan["step_seconds"]
+    # A microbatch crosses the unlisted link, whose path has two links, and one listed link.
+    distant = check_success(predict_run(run, rates, round_trip_ms=500))
+    assert json.loads(distant.stdout)["step_seconds"] > 3 * 0.5
 
 
 def test_verify_accepts_a_complete_sum_that_no_commit_used(run):

@@ -27,6 +27,7 @@ class SlowNetworkTest : public testing::TestWithParam<WorkerName> {
               Deserialize<LinkStateRecord>(encoded.record, "record");
           slow_workers_.erase(source);
           if (worker_info.RespondsSlowly()) slow_workers_.insert(source);
+          if (worker_info.HasSlowNetwork()) slow_network_workers_.insert(source);
         }
       }
       const auto* delta = std::get_if<Delta>(&packet.message);
@@ -41,7 +42,8 @@ class SlowNetworkTest : public testing::TestWithParam<WorkerName> {
 
   Cluster cluster_{CreateFenmarkScenario(GetOracle()), GetOracle(), 1};
   std::set<WorkerName> slow_workers_;
-  std::set<WorkerName> directing_workers_;  // The leaders and the coordinator.
+  std::set<WorkerName> slow_network_workers_;  // At any time.
+  std::set<WorkerName> directing_workers_;     // The leaders and the coordinator.
 };
 
 TEST_P(SlowNetworkTest, TheMachineLosesItsRolesAndRegainsThem) {
@@ -50,6 +52,7 @@ TEST_P(SlowNetworkTest, TheMachineLosesItsRolesAndRegainsThem) {
   cluster_.network().LimitMachineRate(GetParam(), 20);
   cluster_.RunFor(25s);
   EXPECT_EQ(slow_workers_, std::set{GetParam()});
+  EXPECT_EQ(slow_network_workers_, std::set{GetParam()});
   directing_workers_.clear();
   cluster_.RunFor(5s);
   EXPECT_FALSE(directing_workers_.contains(GetParam()));
