@@ -579,6 +579,8 @@ those from 400 on in 074dfce0, and those from 500 on in the later work. [promise
 |S554|fixed|P349|The rollback that `status` advised for an excluded machine was refused after a fork that had changed a setting ([journal](bug-S554-rollback-advice-after-a-fork.md))|
 |R615|fixed|P285|A worker with an outdated listing uploaded a step that had expired ([journal](bug-R615-upload-of-an-expired-step.md))|
 |L580|fixed|P97|Another `optimizer.momentum` gets delayed microbatches by default, and neither it nor trained weights give a notice for the delay. A resumed run from trained weights prints the estimate of a run from scratch|
+|S616|fixed|P15|A transient read error filled `commits.jsonl` with zeros ([journal](bug-S616-zeros-in-commit-lines.md))|
+|A617|fixed|B4|A majority of replicas with stalls lost all its work ([journal](bug-A617-stalling-majority-gets-no-work.md))|
 
 ## Promises that conflict
 

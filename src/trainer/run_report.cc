@@ -130,6 +130,11 @@ void RunReport::Start() {
     WriteTextFile(directory / kResolvedConfigName, FormatConfig(config_));
     AppendTextFile(directory / kCommitsName, "");
   }
+  // ActivateRun leaves no copy after a read error, and the truncation would fill it with zeros.
+  if (std::filesystem::file_size(directory_ / kCommitsName) < intact_size_bytes_) {
+    std::filesystem::copy_file(run_directory_ / kCommitsName, directory_ / kCommitsName,
+                               std::filesystem::copy_options::overwrite_existing);
+  }
   TruncateCommits(intact_size_bytes_);
   last_printed_commit_ = last_step_;
 }

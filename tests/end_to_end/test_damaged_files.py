@@ -265,11 +265,22 @@ def test_an_unreadable_file_does_not_block_the_use_of_another_step(run, faults, 
     shutil.copytree(run.directory / "train", run.directory / "reference")
     path = next((run.directory / "train").glob(pattern))
     faults.set_rules(f"read inode:{path.stat().st_ino}: errno 5")
+    os.link(path, run.directory / "reserved_inode")
     check_success(run_farpipe("evaluate", run.directory / "train", "--step", 20))
     check_success(run_farpipe("pin", run.directory / "train", "--step", 20))
     settings = {"training.steps": 22}
     expected = train_commits(run, "reference", 20, settings)
     assert train_commits(run, "train", 20, settings) == expected
+
+
+def test_a_read_error_of_a_forks_commit_lines_leaves_no_hole_in_their_copy(run, faults):
+    """S616."""
+    run.configure([], ALL_SNAPSHOTS)
+    expected = train_commits(run)[:20]
+    fork_directory(run.directory / "train", 20, {"training.steps": 22})
+    [path] = run.directory.glob("train/runs/1-*/commits.jsonl")
+    faults.set_rules(f"read {path.parent.name}/commits.jsonl errno 5")
+    assert train_commits(run)[:20] == expected
 
 
 def test_an_abandoned_pin_keeps_a_record_that_is_unreadable_during_the_switch(run, faults):

@@ -321,8 +321,13 @@ bool Membership::IsDispensable(const WorkerInfo& worker) const {
   const int* fast_majority = FindOrNull(fast_majorities_, worker.site);
   const WorkerInfo* leader = FindLeader(worker.stage);
   const bool has_stable_leader = leader != nullptr && !leader->IsSlow();
+  // The others could not take the work of more than half of a stage.
+  const std::vector<const WorkerInfo*>& replicas = ListReplicas(worker.stage);
+  const bool stalls_in_minority =
+      worker.HasFrequentStalls() &&
+      2 * std::ranges::count_if(replicas, &WorkerInfo::HasFrequentStalls) <= std::ssize(replicas);
   return ((fast_majority != nullptr && *fast_majority > 0) ||
-          ((worker.DelaysCommits() || worker.is_draining || worker.HasFrequentStalls()) &&
+          ((worker.DelaysCommits() || worker.is_draining || stalls_in_minority) &&
            has_stable_leader)) &&
          std::all_of(worker.hosted_stages.begin(), worker.hosted_stages.end(), [&](Stage stage) {
            return FindLeader(stage) != nullptr && !FindLeader(stage)->IsSlow();

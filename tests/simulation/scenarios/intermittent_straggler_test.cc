@@ -108,6 +108,41 @@ TEST(IntermittentStragglerTest, ALeaderWithNetworkOutagesCostsNoMoreThanADeadOne
   EXPECT_GE(MeasureGoodputRatio("s1a", CreateNetworkOutage(700ms, 300ms)), kMinGoodputRatio);
 }
 
+// A617.
+TEST(IntermittentStragglerTest, AMajorityWithStallsKeepsItsMicrobatches) {
+  Cluster cluster(CreateScenario({{"s0a", 0},
+                                  {"s0b", 0},
+                                  {"s0c", 0},
+                                  {"s0d", 0},
+                                  {"s0e", 0},
+                                  {"s0f", 0},
+                                  {"s0g", 0},
+                                  {"s1a", 1},
+                                  {"s1b", 1}}),
+                  GetOracle(), 1);
+  cluster.StartAllWorkers();
+  cluster.RunUntilCommit(kFaultStep);
+  const MachineList stalling = cluster.ListMachines([](const Machine& machine) {
+    return machine.worker.stage == 0 && machine.worker.name > "s0b";
+  });
+  const auto suspend_all = [&](Cluster& /*cluster*/, Machine& /*machine*/) {
+    for (const bool is_paused : {true, false}) {
+      for (Machine* machine : stalling) cluster.SetPaused(*machine, is_paused);
+      cluster.RunFor(is_paused ? 900ms : 1500ms);
+    }
+  };
+  RunPeriods(cluster, "s0c", suspend_all, 2 * kAdaptationDuration);
+  int addition_count = 0;
+  cluster.SetEventListener([&](const Machine& machine, const Event& event) {
+    if (event.kind == EventKind::kAdd && std::ranges::count(stalling, &machine) > 0) {
+      ++addition_count;
+    }
+  });
+  const Step step = cluster.checker().GetCommitStep();
+  RunPeriods(cluster, "s0c", suspend_all, kAdaptationDuration);
+  EXPECT_GT(addition_count, cluster.checker().GetCommitStep() - step);
+}
+
 // Bug A570 of journal/bugs.md: no silence is as long as a step.
 TEST(IntermittentStragglerTest, ShortNetworkOutagesCostNoMoreThanADeadLeaderIsExpectedToFail) {
   const double ratio = MeasureGoodputRatio("s0a", CreateNetworkOutage(210ms, 90ms));
