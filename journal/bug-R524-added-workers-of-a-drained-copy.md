@@ -19,7 +19,7 @@ A restore no longer turns a copy into an owner.
 | A random ID for each group of owners | The owners must agree on it, and a restored joiner can change it while a directory is being moved |
 
 **Cost.** A cluster that was restored, or whose archive an earlier release created, has no confirmed owner. If one of its directories moves to another disk and path, all stop deleting in the archive
-and refuse forks, until that directory's file is emptied. That was needed for a fork before too. Uploads continue. An owner's file has a third line (see R551).
+and refuse forks, until the file of one of its directories is emptied. Before this fix, that ended when the moved worker was retired; now it does not, which is the open bug R621. Uploads continue. An owner's file has a third line (see R551).
 
 **Limit.** Workers that restore from the archive and never meet the copy are that run, as the manual says. So are those that met it only under an earlier release.
 

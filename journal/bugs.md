@@ -581,6 +581,9 @@ those from 400 on in 074dfce0, and those from 500 on in the later work. [promise
 |L580|fixed|P97|Another `optimizer.momentum` gets delayed microbatches by default, and neither it nor trained weights give a notice for the delay. A resumed run from trained weights prints the estimate of a run from scratch|
 |S616|fixed|P15|A transient read error filled `commits.jsonl` with zeros ([journal](bug-S616-zeros-in-commit-lines.md))|
 |A617|fixed|B4|A majority of replicas with stalls lost all its work ([journal](bug-A617-stalling-majority-gets-no-work.md))|
+|R620|fixed|P285|A worker that was added to a copy with its own archive took over the original's, and deleted a pinned step there ([journal](bug-R620-added-worker-of-a-former-copy.md))|
+|R621|open|P285|One moved directory stops the forks and the archive's retention of a restored cluster, also after its worker is retired ([journal](bug-R621-moved-directory-in-a-restored-cluster.md)). Test: `test_a_restored_cluster_is_forked_after_its_moved_directory_is_retired`|
+|R622|fixed|P285|Of a copied cluster with its own archive, only the worker that created it was an owner, so the others refused forks ([journal](bug-R622-copied-cluster-with-its-own-archive.md))|
 
 ## Promises that conflict
 

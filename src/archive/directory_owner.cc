@@ -46,9 +46,7 @@ OwnerRecord ReadOwnerRecord(const fs::path& directory) {
       ReadTextIfPresent(GetPosixFileSystem(), directory / kArchiveOwnerName);
   if (!text) return {};
   if (text->empty()) return {ArchiveRole::kConfirmedOwner};
-  if (*text == kAddedToCopyText) return {ArchiveRole::kAddedToCopy};
-  const auto [inode, path] = ReadIdentity(directory);
-  if (!text->starts_with(inode) && !text->ends_with("\n" + path)) return {ArchiveRole::kCopy};
+  if (*text == kAddedToCopyText) return {.role = ArchiveRole::kAddedToCopy, .was_copy = true};
   OwnerRecord record{ArchiveRole::kOwner};
   std::istringstream line(text->substr(text->find('\n') + 1));
   std::string keyword;
@@ -57,6 +55,11 @@ OwnerRecord ReadOwnerRecord(const fs::path& directory) {
     line >> record.archive_id >> record.run_index >> is_confirmed >> record.was_copy;
   }
   if (is_confirmed) record.role = ArchiveRole::kConfirmedOwner;
+  const auto [inode, path] = ReadIdentity(directory);
+  if (!text->starts_with(inode) && !text->ends_with("\n" + path)) {
+    record.role = ArchiveRole::kCopy;
+    record.was_copy = true;
+  }
   return record;
 }
 
@@ -71,27 +74,28 @@ ArchiveRole GetRole(const OwnerRecord& record, const std::string& location, int 
 }
 
 // Also records the present path and inode of an owner, and `run_index` unless it is kNoRunIndex.
-ArchiveRole UpdateRole(const fs::path& directory, const std::string& location, int run_index,
-                       const std::function<ArchiveRole(ArchiveRole)>& get_new_role) {
+ArchiveOwnership UpdateRole(const fs::path& directory, const std::string& location, int run_index,
+                            bool has_met_copy,
+                            const std::function<ArchiveRole(ArchiveRole)>& get_new_role) {
   static std::mutex mutex;  // The archiver's thread and the worker's both change the file.
   const std::lock_guard lock(mutex);
   const OwnerRecord record = ReadOwnerRecord(directory);
   const ArchiveRole previous_role = GetRole(record, location, kNoRunIndex);
   const ArchiveRole role = get_new_role(previous_role);
-  if (role == previous_role && (!IsOwner(role) || location.empty())) return role;
+  if (role == previous_role && (!IsOwner(role) || location.empty())) return {role, record.was_copy};
+  const bool was_copy = record.was_copy || has_met_copy || IsCopy(role);
   std::string text(kAddedToCopyText);
   if (IsOwner(role)) {
     const auto [inode, path] = ReadIdentity(directory);
     text = fmt::format("{}archive {} {} {:d} {:d}\n{}", inode, ComputeArchiveId(location),
                        run_index == kNoRunIndex ? record.run_index : run_index,
-                       role == ArchiveRole::kConfirmedOwner,
-                       record.was_copy || IsCopy(previous_role), path);
+                       role == ArchiveRole::kConfirmedOwner, was_copy, path);
   }
   const fs::path file = directory / kArchiveOwnerName;
   if (ReadTextIfPresent(GetPosixFileSystem(), file) != text) {
     ReplaceTextFile(GetPosixFileSystem(), file, text);
   }
-  return role;
+  return {role, was_copy};
 }
 
 PeerRoles ReadRoles(const std::vector<fs::path>& state_directories, const std::string& location,
@@ -108,8 +112,10 @@ PeerRoles ReadRoles(const std::vector<fs::path>& state_directories, const std::s
 
 }  // namespace
 
-ArchiveRole ReadArchiveRole(const fs::path& state_directory, const std::string& location) {
-  return GetRole(ReadOwnerRecord(state_directory), location, kNoRunIndex);
+ArchiveOwnership ReadArchiveOwnership(const fs::path& state_directory,
+                                      const std::string& location) {
+  const OwnerRecord record = ReadOwnerRecord(state_directory);
+  return {GetRole(record, location, kNoRunIndex), record.was_copy};
 }
 
 ArchiveRole MergePeerRoles(ArchiveRole role, const PeerRoles& peers) {
@@ -119,9 +125,9 @@ ArchiveRole MergePeerRoles(ArchiveRole role, const PeerRoles& peers) {
   return role == ArchiveRole::kNone && peers.has_owner ? ArchiveRole::kOwner : role;
 }
 
-ArchiveRole InheritArchiveRole(const fs::path& state_directory, const std::string& location,
-                               const PeerRoles& peers) {
-  return UpdateRole(state_directory, location, kNoRunIndex,
+ArchiveOwnership InheritArchiveRole(const fs::path& state_directory, const std::string& location,
+                                    const PeerRoles& peers) {
+  return UpdateRole(state_directory, location, kNoRunIndex, peers.has_former_copy,
                     [&](ArchiveRole role) { return MergePeerRoles(role, peers); });
 }
 
@@ -135,7 +141,7 @@ void PropagateCopyMark(const std::vector<fs::path>& state_directories) {
 
 void RecordArchiveUse(const fs::path& state_directory, const std::string& location, int run_index,
                       bool is_new_archive) try {
-  UpdateRole(state_directory, location, run_index, [&](ArchiveRole role) {
+  UpdateRole(state_directory, location, run_index, /*has_met_copy=*/false, [&](ArchiveRole role) {
     if (is_new_archive) return ArchiveRole::kConfirmedOwner;
     return role == ArchiveRole::kNone ? ArchiveRole::kOwner : role;
   });

@@ -18,8 +18,8 @@ enum class ArchiveRole : uint8_t {
   // Both the path and the inode of the directory differ from those that it records. So one that was
   // moved, mounted elsewhere or restored in place is no copy.
   kCopy,
-  // It has been in the cluster of a copy, and has not met a confirmed owner; or it has been a copy,
-  // and owns another archive.
+  // It has been in the cluster of a copy, and has not met a confirmed owner; or it has been a copy
+  // or has met one, and its file names another archive.
   kAddedToCopy,
   // It has run the archive's run, which is also true of a worker that is about to join a copy.
   kOwner,
@@ -27,11 +27,17 @@ enum class ArchiveRole : uint8_t {
   kConfirmedOwner,
 };
 
+struct ArchiveOwnership {
+  ArchiveRole role = ArchiveRole::kNone;
+  bool was_copy = false;  // It is a copy for every archive that it does not own.
+};
+
 // Whether the other directories of a cluster include one of these.
 struct PeerRoles {
   bool has_copy = false;   // See IsCopy.
   bool has_owner = false;  // Of the same archive, confirmed or not.
   bool has_confirmed_owner = false;
+  bool has_former_copy = false;  // See ArchiveOwnership::was_copy. Includes the present copies.
 };
 
 inline bool IsCopy(ArchiveRole role) {
@@ -42,13 +48,18 @@ inline bool IsOwner(ArchiveRole role) {
 }
 
 // An empty `location` stands for the archive that the directory has used last.
-ArchiveRole ReadArchiveRole(const std::filesystem::path& state_directory,
-                            const std::string& location);
+ArchiveOwnership ReadArchiveOwnership(const std::filesystem::path& state_directory,
+                                      const std::string& location);
+inline ArchiveRole ReadArchiveRole(const std::filesystem::path& state_directory,
+                                   const std::string& location) {
+  return ReadArchiveOwnership(state_directory, location).role;
+}
 // The role that a directory gets in a cluster with `peers`.
 ArchiveRole MergePeerRoles(ArchiveRole role, const PeerRoles& peers);
-// Durably applies MergePeerRoles to the directory, and returns its role. Throws Error.
-ArchiveRole InheritArchiveRole(const std::filesystem::path& state_directory,
-                               const std::string& location, const PeerRoles& peers);
+// Durably applies MergePeerRoles to the directory. An owner of `location` also inherits `was_copy`.
+// Throws Error.
+ArchiveOwnership InheritArchiveRole(const std::filesystem::path& state_directory,
+                                    const std::string& location, const PeerRoles& peers);
 // If the `state_directories` of a cluster include a copy and no confirmed owner, this durably makes
 // the others copies too.
 void PropagateCopyMark(const std::vector<std::filesystem::path>& state_directories);

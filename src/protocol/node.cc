@@ -148,17 +148,20 @@ void Node::SetArchiveClaim(const ArchiveClaim& claim) {
 }
 
 ArchiveClaim Node::CombinePeerClaims(Digest archive_id) const {
+  const auto is_copy = [&](const ArchiveClaim& claim) {
+    return claim.is_copy && claim.owned_archive != archive_id;
+  };
   ArchiveClaim combined;
   for (const WorkerInfo* worker : implementation_->membership.ListReachable()) {
     if (worker->name == implementation_->context.GetName()) continue;
     const ArchiveClaim claim = worker->GetDirectoryReport().archive_claim;
-    combined.is_copy |= claim.is_copy;
+    combined.is_copy |= is_copy(claim);
     if (claim.owned_archive != archive_id) continue;
     combined.owned_archive = archive_id;
     combined.is_confirmed |= claim.is_confirmed;
   }
   for (const WorkerInfo* worker : implementation_->membership.ListUnreachable()) {
-    combined.is_copy |= worker->GetDirectoryReport().archive_claim.is_copy;
+    combined.is_copy |= is_copy(worker->GetDirectoryReport().archive_claim);
   }
   return combined;
 }

@@ -144,7 +144,7 @@ class Node {
   // Publishes the claim of this worker's directory.
   void SetArchiveClaim(const ArchiveClaim& claim);
   // Combines the claims of the other workers to the archive whose location has the digest
-  // `archive_id`. A copy counts with any archive, and also if it is no longer reachable.
+  // `archive_id`. A copy counts unless it owns that archive, also if it is no longer reachable.
   ArchiveClaim CombinePeerClaims(Digest archive_id) const;
   // Raises NodeOptions::max_stage_count, after disk space has been freed.
   void RaiseMaxStageCount(int count);

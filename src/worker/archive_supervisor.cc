@@ -33,10 +33,10 @@ RunHistory AdoptLaterForks(const WorkerOptions& options, const RunHistory& runs)
   return history;
 }
 
-ArchiveRole ReadInitialRole(const WorkerOptions& options) try {
-  return ReadArchiveRole(options.state_directory, options.config.runtime.archive);
+ArchiveOwnership ReadInitialOwnership(const WorkerOptions& options) try {
+  return ReadArchiveOwnership(options.state_directory, options.config.runtime.archive);
 } catch (const Error&) {
-  return ArchiveRole::kNone;  // The node reports a failed disk.
+  return {};  // The node reports a failed disk.
 }
 
 }  // namespace
@@ -45,7 +45,7 @@ ArchiveRole ReadInitialRole(const WorkerOptions& options) try {
 ArchiveSupervisor::ArchiveSupervisor(WorkerServices services)
     : services_(services),
       archive_id_(ComputeDigest(Serialize(services.options.config.runtime.archive))),
-      role_(ReadInitialRole(services.options)) {}
+      ownership_(ReadInitialOwnership(services.options)) {}
 
 void ArchiveSupervisor::StartUploads(const RunHistory& runs, bool is_paused) {
   const WorkerOptions& worker = services_.options;
@@ -86,7 +86,8 @@ Task<> ArchiveSupervisor::WatchNode(NodeRunner& runner) {
 
 PeerRoles ArchiveSupervisor::GetPeerRoles(const Node& node) const {
   const ArchiveClaim claim = node.CombinePeerClaims(archive_id_);
-  return {claim.is_copy, claim.owned_archive.has_value(), claim.is_confirmed};
+  return {claim.is_copy, claim.owned_archive.has_value(), claim.is_confirmed,
+          /*has_former_copy=*/node.CombinePeerClaims(/*archive_id=*/Digest()).is_copy};
 }
 
 // The archive cannot tell a new worker whether its cluster is the original: a copy has the same
@@ -94,23 +95,27 @@ PeerRoles ArchiveSupervisor::GetPeerRoles(const Node& node) const {
 Task<> ArchiveSupervisor::ShareOwnership(NodeRunner& runner) {
   ArchiveClaim published_claim;
   while (!services_.exit.HasBegun()) {
-    ArchiveClaim claim{.is_copy = IsCopy(role_)};
-    if (archiver_ && IsOwner(role_)) {
-      claim = {archive_id_, /*is_confirmed=*/role_ == ArchiveRole::kConfirmedOwner};
+    const bool is_confirmed = ownership_.role == ArchiveRole::kConfirmedOwner;
+    ArchiveClaim claim{.is_copy = ownership_.was_copy};
+    if (archiver_ && IsOwner(ownership_.role)) {
+      claim.owned_archive = archive_id_;
+      claim.is_confirmed = is_confirmed;
     }
     if (std::exchange(published_claim, claim) != claim) {
       runner.GetNodeForInput().SetArchiveClaim(claim);
     }
-    if (role_ == ArchiveRole::kConfirmedOwner) co_return;
+    if (is_confirmed && (ownership_.was_copy || !archiver_)) co_return;
     co_await SleepFor(kWatchInterval);
     if (services_.exit.HasBegun()) co_return;
     const PeerRoles peers = GetPeerRoles(runner.node());
-    if (!archiver_ && !peers.has_copy && !IsCopy(role_)) continue;
-    const std::function<ArchiveRole()> inherit_role =
+    if (!archiver_ && !peers.has_copy && !IsCopy(ownership_.role)) continue;
+    // A new worker may have created the archive of a copy before it meets that copy.
+    if (is_confirmed && !peers.has_former_copy) continue;
+    const std::function<ArchiveOwnership()> inherit_role =
         std::bind_front(InheritArchiveRole, services_.options.state_directory,
                         services_.options.config.runtime.archive, peers);
     try {
-      role_ = co_await RunInBackground(services_.background_thread, inherit_role);
+      ownership_ = co_await RunInBackground(services_.background_thread, inherit_role);
     } catch (const Error&) {
       // The node reports a failed disk.
     }

@@ -35,7 +35,7 @@ class ArchiveSupervisor {
 
   const WorkerServices services_;
   const Digest archive_id_;  // Of the location.
-  ArchiveRole role_;
+  ArchiveOwnership ownership_;
   RunHistory runs_;
   std::optional<Archiver> archiver_;
   std::optional<JobThread> download_thread_;

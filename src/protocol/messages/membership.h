@@ -71,7 +71,7 @@ enum class Responsiveness : uint8_t {
 struct ArchiveClaim {
   std::optional<Digest> owned_archive;  // The digest of the location to which it may add forks.
   bool is_confirmed = false;            // It is known not to have been added to a copy.
-  bool is_copy = false;
+  bool is_copy = false;                 // For every archive other than `owned_archive`.
   FARPIPE_MESSAGE(ArchiveClaim, owned_archive, is_confirmed, is_copy)
 };
 
