@@ -19,3 +19,6 @@ and the repair travels with that roster's entries. The stale worker's first reco
 For 24 hours after a loss, workers also take each other's stored entries. `metadata` has one more list, normally empty, and a start reads that file once more.
 
 **Tests.** `test_new_worker_with_its_own_commits_does_not_replace_a_lost_roster`, three in `RosterRulesTest`, and for the other direction `test_worker_that_loses_its_roster_in_a_running_cluster_prevents_no_fork`.
+
+**A regression of the fix.** The start read `metadata` without a timeout, so a worker with a hung disk never answered (`test_worker_with_a_hung_disk_answers_and_exits`). The read now has `runtime.disk_timeout_ms`.
+After that timeout, as after an I/O error, the peers learn of a lost roster only once the store opens.

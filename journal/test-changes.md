@@ -550,3 +550,4 @@ It also found races or weak assertions in six new tests. Their repairs were not 
 | `test_a_restored_replacement_may_have_the_name_of_an_excluded_worker` | No longer an expected failure. It waited for 1,000 commits, which measured speed, and now for the readmission and the worker's own updates | As strict. It fails without its fix |
 | `ForkQuorumTest.LostRosterNeedsBothOptionsUntilAnIntactOneAnswers`, `RosterRulesTest` | The intact report has `covered_names` instead of `has_commit`, which was the cause of F528 | At least as strict |
 | `test_an_unreadable_file_does_not_block_the_use_of_another_step` | A hard link keeps another file from reusing the unreadable inode, as in the other test with that fault. The case that the reuse exposed has its own test (S616) | Not reviewed. No fault or check changed |
+| `test_empty_worker_that_met_a_stale_worker_follows_the_next_fork` | Its set-up also waits for the third worker's commits. With delays, that worker started after the first was killed, and the fork was rightly refused. `test_an_empty_worker_that_met_a_stale_worker_follows_the_fork` and `test_a_worker_that_missed_a_fork_learns_it_before_the_next` had the same race, and have such a wait | PENDING |

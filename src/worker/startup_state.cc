@@ -1,6 +1,8 @@
 #include "worker/startup_state.h"
 
+#include <future>
 #include <random>
+#include <thread>
 
 #include "archive/archive_restore.h"
 #include "base/log_output.h"
@@ -74,6 +76,17 @@ void RefuseNewRun(const std::optional<std::string>& error, RunSelectorOptions& s
   if (error && !selector.has_stored_run && selector.new_run_error.empty()) {
     selector.new_run_error = *error;
   }
+}
+
+// A worker whose disk hangs must start, so that `status` names it. Its store reports the loss
+// later.
+bool DetectLostRoster(const WorkerOptions& options) {
+  if (options.adopted_run.has_hung_disk) return false;
+  std::packaged_task<bool()> task(std::bind_front(HasLostRoster, options.state_directory));
+  std::future<bool> result = task.get_future();
+  std::thread(std::move(task)).detach();
+  const std::chrono::milliseconds timeout(options.config.runtime.disk_timeout_ms);
+  return result.wait_for(timeout) == std::future_status::ready && result.get();
 }
 
 bool MayHaveMissedEnd(const WorkerOptions& options) {
@@ -194,7 +207,7 @@ StartupState CreateStartupState(WorkerOptions& options, StartupRun run, bool is_
   if (selector.is_history_damaged) GetPosixFileSystem().LockDirectory(options.state_directory);
   selector.has_stored_run = selector.is_history_damaged ||
                             InspectStateDirectory(options.state_directory, state.transport.run);
-  state.node.has_lost_roster = HasLostRoster(options.state_directory);
+  state.node.has_lost_roster = DetectLostRoster(options);
   selector.retention = CreateRetentionPolicy(config.runtime, config.definition, config.history);
   selector.retention_error = excess_retention.value_or("");
   // A weak secret starts no run, but an existing run keeps it, also on its new workers.

@@ -108,7 +108,8 @@ def test_an_override_with_the_files_superseded_value_is_not_ignored(run):
 def test_a_worker_that_missed_a_fork_learns_it_before_the_next(group):
     stages = {"c": 0, **STAGES}
     group.start_workers(stages)
-    group.wait_for_step("c", 12)
+    for name in "ac":
+        group.wait_for_step(name, 12)
     group.kill("c")
     step = len(group.read_commits("c")) // 5 * 5
     settings = {"optimizer.learning_rate": 0.0011}
