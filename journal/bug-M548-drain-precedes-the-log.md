@@ -10,6 +10,8 @@
 
 A test of the first version found that a drain used its whole grace period if its only neighbour's disk failed. Neighbours now pass on what they were told.
 
+**Limit** (read, not reproduced). A worker that begins to drain during another's drain may take the end of its own log for a staying worker's.
+
 **Cost.** A drain waits for one more sync of the fastest staying disk.
 
 **Test.** `DrainTest.AWorkerThatStaysHasLoggedTheStepThatTheDrainNames`.

@@ -584,6 +584,8 @@ those from 400 on in 074dfce0, and those from 500 on in the later work. [promise
 |R620|fixed|P285|A worker that was added to a copy with its own archive took over the original's, and deleted a pinned step there ([journal](bug-R620-added-worker-of-a-former-copy.md))|
 |R621|open|P285|One moved directory stops the forks and the archive's retention of a restored cluster, also after its worker is retired ([journal](bug-R621-moved-directory-in-a-restored-cluster.md)). Test: `test_a_restored_cluster_is_forked_after_its_moved_directory_is_retired`|
 |R622|fixed|P285|Of a copied cluster with its own archive, only the worker that created it was an owner, so the others refused forks ([journal](bug-R622-copied-cluster-with-its-own-archive.md))|
+|F618|fixed|P150|A paused start without the run's weights made the next fork train on an excluded source ([journal](bug-F618-paused-start-replaces-the-weights.md))|
+|F619|open|P150|A fork that only regroups the same files into other patterns is not recorded, so later weights apply to the old patterns ([journal](bug-F619-regrouped-patterns.md)). Test: `test_a_fork_records_regrouped_patterns`|
 
 ## Promises that conflict
 

@@ -440,7 +440,7 @@ These promises are weaker:
 
 | test | old check | new check | independent review |
 | --- | --- | --- | --- |
-| `PoolTest.BalancedStagesGetNoGuestsAndRepeatLittleWork` | Stages 0 to 6 had a speed of 2.5 each, and stage 7 had 4 | Stage 7 has 2.5 too, so the stages are balanced across the sites as well. With 4, west now shares stage 5. The limits are the same | A model's review: as strict for balanced stages. The old workload keeps its bound of 7% repeated work in `ASiteWithSpareSpeedAddsFewGuestsAndRepeatsLittleWork`, as that review asked, with the 27 replicas that it now has |
+| `PoolTest.BalancedStagesGetNoGuestsAndRepeatLittleWork` | Stages 0 to 6 had a speed of 2.5 each, and stage 7 had 4 | Stage 7 has 2.5 too, so the stages are balanced across the sites as well. With 4, west now shares stage 5. The limits are the same | A model's review: as strict for balanced stages. The old workload keeps its bound of 7% repeated work in `ASiteWithSpareSpeedAddsFewGuestsAndRepeatsLittleWork`, as that review asked, with the 27 replicas that it now has. That bound is **looser** than the earlier 24 |
 | `test_each_stage_gets_two_machines_where_they_exist`, one site of four | The input's workers had no home stage | All have stage 0, which `plan` cannot keep. The unassigned input now simulates over 2% faster and has two machines per stage, so `plan` kept it, and the search went untested. The assertions are the same | A model's review: as strict for the search. No case has workers without a stage in one site any more |
 
 ### The archive
@@ -549,5 +549,6 @@ It also found races or weak assertions in six new tests. Their repairs were not 
 | The tests of R524, F528, A414 (two) and S306 | No longer expected failures; the first two check more | As strict or stricter. Each fails without its fix |
 | `test_a_restored_replacement_may_have_the_name_of_an_excluded_worker` | No longer an expected failure. It waited for 1,000 commits, which measured speed, and now for the readmission and the worker's own updates | As strict. It fails without its fix |
 | `ForkQuorumTest.LostRosterNeedsBothOptionsUntilAnIntactOneAnswers`, `RosterRulesTest` | The intact report has `covered_names` instead of `has_commit`, which was the cause of F528 | At least as strict |
-| `test_an_unreadable_file_does_not_block_the_use_of_another_step` | A hard link keeps another file from reusing the unreadable inode, as in the other test with that fault. The case that the reuse exposed has its own test (S616) | Not reviewed. No fault or check changed |
-| `test_empty_worker_that_met_a_stale_worker_follows_the_next_fork` | Its set-up also waits for the third worker's commits. With delays, that worker started after the first was killed, and the fork was rightly refused. `test_an_empty_worker_that_met_a_stale_worker_follows_the_fork` and `test_a_worker_that_missed_a_fork_learns_it_before_the_next` had the same race, and have such a wait | PENDING |
+| `test_an_unreadable_file_does_not_block_the_use_of_another_step` | A hard link keeps another file from reusing the unreadable inode, as in the other test with that fault. The case that the reuse exposed has its own test (S616) | As strict |
+| `test_empty_worker_that_met_a_stale_worker_follows_the_next_fork` | Its set-up also waits for the third worker's commits. With delays, that worker started after the first was killed, and the fork was rightly refused. `test_an_empty_worker_that_met_a_stale_worker_follows_the_fork` and `test_a_worker_that_missed_a_fork_learns_it_before_the_next` had the same race, and have such a wait | Not reviewed. Only waits were added to the set-ups |
+| `test_unaudited_step_advice.py`, `planner_test.cc`, `random_starts_test.cc`, the option `--filter` of `plant_bugs.py` | Changes since 074dfce0 that had no row | A review of all changed lines found none of them looser |

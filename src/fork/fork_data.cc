@@ -413,7 +413,7 @@ class DataSelector {
           "validation loss is not comparable with the earlier one");
     }
     CompareChatTemplates();
-    const bool may_change_entries = IsOverridden(kWeightsName) || IsOverridden(kTrainName) ||
+    const bool may_change_entries = !kept_.keeps_weights || !kept_.keeps_train ||
                                     base_.data_overrides != current_.data_overrides;
     changes_.data_overrides =
         HasData(current_, changes_.data.digest) &&

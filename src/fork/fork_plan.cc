@@ -143,7 +143,13 @@ bool ForkPlan::IsSameFork(const RunRecord& fork, const RunRecord& run) const {
 bool ForkPlan::IsRepeated(const RunRecord& fork, Step last_step) const {
   const RunRecord& current = history_.back();
   // Without a commit of its own, there is nothing that --force could roll back.
-  if (fork.run_id == current.run_id && last_step <= fork.fork_step) return true;
+  if (fork.run_id == current.run_id && last_step <= fork.fork_step) {
+    if (fork.data_overrides == current.data_overrides) return true;
+    throw Error(
+        "this fork differs from the current one only in [data] entries that select no tokens, such "
+        "as a pattern with a weight of 0, so both would be one run. Change another setting too, or "
+        "fork after its first commit");
+  }
   if (request_.is_forced) return false;
   if (!request_.step) {
     return history_.size() > 1 && HasSameData(current, fork) &&

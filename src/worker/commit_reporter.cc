@@ -11,6 +11,7 @@
 #include "base/cpu_time.h"
 #include "base/log_output.h"
 #include "data/dataset.h"
+#include "fork/stored_mixtures.h"
 #include "store/state_directories.h"
 #include "store/store_reader.h"
 
@@ -69,6 +70,7 @@ double GetUnixSeconds() {
 
 CommitReporter::CommitReporter(const WorkerOptions& options, const NodeOptions& node)
     : options_(options),
+      is_paused_(node.is_paused),
       run_id_(node.run_id),
       train_token_count_(node.dataset ? node.dataset->train_token_count() : 0),
       commit_interval_(
@@ -278,13 +280,16 @@ StoreReader CommitReporter::CreateStoreReader() const {
 RunReport& CommitReporter::OpenRunReport() {
   if (run_report_) return *run_report_;
   const std::filesystem::path& directory = options_.state_directory;
+  Config config = options_.config;
+  // A paused worker does not check its [data] table, and a fork keeps the recorded one's values.
+  if (is_paused_) config.data = ReadRunData(directory, config.GetRunIndex()).value_or(config.data);
   try {
-    run_report_.emplace(directory, options_.config, run_id_, train_token_count_);
+    run_report_.emplace(directory, config, run_id_, train_token_count_);
   } catch (const std::exception&) {
     // The store has checked the run ID, so the files are damaged. The commit log restores them.
     std::filesystem::remove(directory / kRunName);
     std::filesystem::remove(directory / kCommitsName);
-    run_report_.emplace(directory, options_.config, run_id_, train_token_count_);
+    run_report_.emplace(directory, config, run_id_, train_token_count_);
   }
   run_report_->RequireCommitWrites();
   run_report_->Open();

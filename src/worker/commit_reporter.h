@@ -48,6 +48,7 @@ class CommitReporter {
   RunReport& OpenRunReport();
 
   const WorkerOptions& options_;
+  const bool is_paused_;
   const Digest run_id_;
   const int64_t train_token_count_;
   WorkerReport totals_;

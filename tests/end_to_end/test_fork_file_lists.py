@@ -3,9 +3,10 @@
 import shutil
 
 import pytest
-from fork_helpers import fork_directory, read_commits, train
+from fork_helpers import fork_directory, format_overrides, read_commits, train
+from known_bugs import expect_failure
 from launched_run import (ENDLESS_RUN, FIXED_STAGES, check_success, create_workers, generate_tokens,
-                          write_shard)
+                          run_farpipe, write_shard)
 from test_fork_data import STAGES, select_sources
 from worker_cluster import FixedAddressGroup
 
@@ -81,6 +82,55 @@ def test_a_fork_records_a_replaced_pattern_that_has_weight_0(run):
     directory.fork({"data.train": select_sources("web", "math")["data.train"]})
     assert directory.fork({"data.train_weights": [3, 1]}) == [
         "weight 0.75: web_*.bin (1 file)", "weight 0.25: math_*.bin (1 file)"]
+
+
+def test_a_fork_records_a_pattern_with_weight_0_that_its_configuration_replaces(run):
+    settings = {"data.train_weights": [1, 0]}
+    directory = TrainedDirectory(run, {**select_sources("web", "code"), **settings})
+    directory.add_files("math_0")
+    run.configure([], {"model.layers_per_stage": [1], "training.steps": 4,
+                       **select_sources("web", "math"), **settings})
+    directory.fork({}, arguments=[run.config_path])
+    assert directory.fork({"data.train_weights": [3, 1]})[1].endswith("math_*.bin (1 file)")
+
+
+def test_a_second_fork_that_only_corrects_a_pattern_with_weight_0_is_refused(run):
+    directory = TrainedDirectory(
+        run, {**select_sources("web", "code"), "data.train_weights": [1, 0]})
+    directory.add_files("math_0", "news_0")
+    fork_directory(run.directory / "train", None,
+                   {"training.steps": 4, "data.train": select_sources("web", "news")["data.train"]})
+    settings = {"training.steps": 4, "data.train": select_sources("web", "math")["data.train"]}
+    result = run_farpipe("fork", run.directory / "train", *format_overrides(settings))
+    assert result.returncode == 1 and "a weight of 0" in result.stderr
+
+
+def test_a_fork_records_regrouped_patterns(run):
+    for name in ("part_0", "part_1", "part_2"):
+        write_shard(run.directory / f"{name}.bin", generate_tokens(3000, name))
+    directory = TrainedDirectory(run, {"data.train": ["part_[01].bin", "part_2.bin"]})
+    directory.fork({"data.train": ["part_0.bin", "part_[12].bin"]})
+    sources = directory.fork({"data.train_weights": [3, 1]})
+    assert len(sources) == 2
+    with expect_failure("F619"):
+        assert sources[0].endswith("part_0.bin (1 file)")
+
+
+def test_a_paused_start_without_the_weights_does_not_replace_them(run):
+    for name in ("web_0", "code_0"):
+        write_shard(run.directory / f"{name}.bin", generate_tokens(3000, name))
+    group = FixedAddressGroup(
+        run, {**ENDLESS_RUN, **FIXED_STAGES, **select_sources("web", "code")}, STAGES)
+    group.start_workers(STAGES, "--set=data.train_weights=[1, 0]")
+    for name in STAGES:
+        group.wait_for_step(name, 2)
+    group.stop_workers("a")
+    group.start_paused(STAGES)
+    write_shard(run.directory / "web_1.bin", generate_tokens(3000, 11))
+    result = check_success(group.query("fork", "b", '--set=data.train=["web_*.bin", "code_*.bin"]',
+                                       '--set=data.validation=["val.bin"]'))
+    sources = result.stdout.partition("Data of the fork:\n")[2]
+    assert "(2 files)" in sources and "(3 files)" not in sources, result.stdout
 
 
 def test_a_fork_takes_no_weights_from_a_worker_that_reads_no_data(run):
