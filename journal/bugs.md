@@ -171,7 +171,7 @@ those from 400 on in 074dfce0, and those from 500 on in the later work. [promise
 |A4|fixed|D9|One HTTP connection without the secret grows a worker's memory without bound|
 |A5|fixed, and as decided below|B4, P23|A worker with a slow network, or in a crash loop, stays the target of a stage's second copy, and commits stop|
 |A6|fixed|B4, B8|Known: a third replica behind a slow link takes the run from 18 commits per second to 0.2|
-|A7|partly fixed|B4, P105|Validation no longer takes quadratic time in its microbatches. With thousands of tiny training microbatches, workers still take several times the CPU time of `train`, now a quarter less. That is a bounded factor, and has no test ([journal](bug-a7-many-validation-microbatches.md))|
+|A7|partly fixed|B4, P105|Validation no longer takes quadratic time in its microbatches. With thousands of tiny training microbatches, workers still take several times the CPU time of `train`, now a quarter less. That is a bounded factor. Each retained checkpoint also adds about 0.1 ms to a step. Neither has a test ([journal](bug-a7-many-validation-microbatches.md))|
 |A8|fixed|P21, P26|A restarted worker exits 1 if one `--join` address now belongs to another run or has an old secret, and its peers are not up yet|
 |A9|fixed|D9|Idle connections to a proxy port of `launch` end the run|
 |A10|as decided below|P13|Known: a worker that was away at the end waits without limit. See "Promises that conflict"|
@@ -586,6 +586,9 @@ those from 400 on in 074dfce0, and those from 500 on in the later work. [promise
 |R622|fixed|P285|Of a copied cluster with its own archive, only the worker that created it was an owner, so the others refused forks ([journal](bug-R622-copied-cluster-with-its-own-archive.md))|
 |F618|fixed|P150|A paused start without the run's weights made the next fork train on an excluded source ([journal](bug-F618-paused-start-replaces-the-weights.md))|
 |F619|open|P150|A fork that only regroups the same files into other patterns is not recorded, so later weights apply to the old patterns ([journal](bug-F619-regrouped-patterns.md)). Test: `test_a_fork_records_regrouped_patterns`|
+|A623|open|P170|A site whose worker keeps stalling may not get its stage back, so three tests of `test_site_loss.py` can fail under `make stress` ([journal](bug-A623-stalling-site-does-not-get-its-stage-back.md))|
+|M624|open|P37|An empty leader can end a run with status 0 while a snapshot or an origin is only on an absent worker (simulated; [journal](bug-M624-empty-leader-misses-an-absent-holder.md))|
+|A625|open|P13|A restarted, finished run with slow disks can stay in `mirroring` (simulated; [journal](bug-A625-restarted-run-stays-in-mirroring.md))|
 
 ## Promises that conflict
 

@@ -43,6 +43,19 @@ TEST(SeedTest, DisturbedEndsReleaseNoRetainedStep) {
       testing::IsEmpty());
 }
 
+// Bug M624 of journal/bugs.md.
+TEST(SeedTest, AnEmptyLeaderThatMissesAnAbsentHolderIsExpectedToFail) {
+  EXPECT_THAT(RunSeeds(1246, 1, 1, TraceLevel::kNone, HardwareFaults::kEndOfRun).failures,
+              testing::ElementsAre(testing::Pair(1246, testing::HasSubstr("with status 0"))));
+}
+
+// Bug A625 of journal/bugs.md.
+TEST(SeedTest, ARestartedRunThatStaysInMirroringIsExpectedToFail) {
+  EXPECT_THAT(
+      RunSeeds(1660, 1, 1, TraceLevel::kNone, HardwareFaults::kEndOfRun).failures,
+      testing::ElementsAre(testing::Pair(1660, testing::HasSubstr("not all workers exit"))));
+}
+
 TEST(SeedTest, ASeedRepeatsExactly) {
   const SeedResults first = RunSeeds(100, 12, 1, TraceLevel::kNone);
   const SeedResults second = RunSeeds(100, 12, 2, TraceLevel::kNone);
