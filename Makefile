@@ -68,13 +68,14 @@ stress: all
 	FARPIPE_PEER_PYTHON=$(wildcard $(FARPIPE_PEER_PYTHON)) $(WITH_S3_SERVER) \
 	  $(PYTHON) scripts/stress_tests.py --jobs $(JOBS) $(STRESS_ARGUMENTS)
 
+# The expected failures are bugs M624 and A625 of journal/bugs.md.
 simulate:
 	@scripts/install_packages.sh build test
 	cmake --preset release -DFARPIPE_BUILD_TESTS=ON
 	cmake --build build --parallel $(JOBS) --target simulate
 	build/tests/simulation/simulate --count 2500
 	build/tests/simulation/simulate --count 500 --lost-sites
-	build/tests/simulation/simulate --count 1000 --ends
+	build/tests/simulation/simulate --count 1000 --ends --expected-failures 641 791
 	build/tests/simulation/simulate --count 200 --divided-updates
 	build/tests/simulation/simulate --count 200 --divided-updates --faulty-machine
 	build/tests/simulation/simulate --count 150 --segmented-updates

@@ -20,4 +20,4 @@ That a fork deletes only what it has listed is an invariant of every campaign (`
 The first version missed most of them because its copies finished within a worker's 5 s of lingering, and its faults rarely met that window. Slow disks, faults that wait for a lingering worker, and two sites in every seed fixed that.
 Abandoned pins are still copied in time, so that rule is not in `plant_bugs.py`; `test_end_evidence.py` checks it. The first four were measured before the fault that leaves a step on one worker was added.
 
-**Finds.** [S543](bug-S543-lost-origin-is-not-named.md), and in seeds 1,000 to 2,499 [M624](bug-M624-empty-leader-misses-an-absent-holder.md) and [A625](bug-A625-restarted-run-stays-in-mirroring.md). `make simulate` runs the first 1,000. A disk delay of 400 ms made 8 of 300 seeds wait for ever; with its jitter it exceeded `runtime.disk_timeout_ms`, so the campaign had left a fault unrepaired.
+**Finds.** [S543](bug-S543-lost-origin-is-not-named.md), and in seeds 1,000 to 2,499 [M624](bug-M624-empty-leader-misses-an-absent-holder.md) and [A625](bug-A625-restarted-run-stays-in-mirroring.md). `make simulate` runs the first 1,000, of which 641 and 791 fail in the same two ways. It requires exactly those to fail (`--expected-failures`), so a change of the protocol's schedule needs those bugs fixed, or the list renewed. A disk delay of 400 ms made 8 of 300 seeds wait for ever; with its jitter it exceeded `runtime.disk_timeout_ms`, so the campaign had left a fault unrepaired.

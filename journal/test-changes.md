@@ -552,3 +552,4 @@ It also found races or weak assertions in six new tests. Their repairs were not 
 | `test_an_unreadable_file_does_not_block_the_use_of_another_step` | A hard link keeps another file from reusing the unreadable inode, as in the other test with that fault. The case that the reuse exposed has its own test (S616) | As strict |
 | `test_empty_worker_that_met_a_stale_worker_follows_the_next_fork` | Its set-up also waits for the third worker's commits. With delays, that worker started after the first was killed, and the fork was rightly refused. `test_an_empty_worker_that_met_a_stale_worker_follows_the_fork` and `test_a_worker_that_missed_a_fork_learns_it_before_the_next` had the same race, and have such a wait | Not reviewed. Only waits were added to the set-ups |
 | `test_unaudited_step_advice.py`, `planner_test.cc`, `random_starts_test.cc`, the option `--filter` of `plant_bugs.py` | Changes since 074dfce0 that had no row | A review of all changed lines found none of them looser |
+| `simulate --ends` in `make simulate` | Seeds 641 and 791 are expected failures, for the open bugs M624 and A625. All 1,000 still run | Not reviewed |

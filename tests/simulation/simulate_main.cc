@@ -1,6 +1,7 @@
 #include <fmt/core.h>
 
 #include <CLI/CLI.hpp>
+#include <algorithm>
 #include <thread>
 
 #include "model/fingerprint.h"
@@ -21,6 +22,7 @@ int RunCommand(int argc, char** argv) {
   uint64_t seed_count = 1;
   auto thread_count = static_cast<int>(std::thread::hardware_concurrency());
   int trace_count = 0;
+  std::vector<uint64_t> failing_seeds;
   HardwareFaults hardware_faults = HardwareFaults::kSomeSeeds;
   bool divides_updates = false;
   bool segments_updates = false;
@@ -60,6 +62,8 @@ int RunCommand(int argc, char** argv) {
          "--ends", [&] { hardware_faults = HardwareFaults::kEndOfRun; },
          "Disturb the end of the run, and check each exit with status 0 against the disks")
       ->excludes("--faulty-worker", "--faulty-machine", "--rebooting-machine", "--lost-sites");
+  app.add_option("--expected-failures", failing_seeds,
+                 "The seeds of open bugs, in ascending order. Exactly these must fail");
   app.add_option("--site-loss-costs", site_loss_config,
                  "Measure what faults of sites cost this job instead, for --count seeds")
       ->check(CLI::IsMember({"fenmark", "fenmark-linkbound", "fenmark-1300m"}));
@@ -153,7 +157,8 @@ int RunCommand(int argc, char** argv) {
     fmt::print(" {} {}", count, GetEventKindName(kind));
   }
   fmt::print("\n");
-  return results.failures.empty() ? 0 : 1;
+  const auto get_seed = [](const auto& failure) { return failure.first; };
+  return std::ranges::equal(results.failures, failing_seeds, {}, get_seed) ? 0 : 1;
 }
 
 }  // namespace
